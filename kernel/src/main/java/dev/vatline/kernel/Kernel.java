@@ -1,0 +1,67 @@
+package dev.vatline.kernel;
+
+import dev.vatline.kernel.session.Principal;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Unobserved;
+import java.util.List;
+
+/**
+ * What a driver sees of a kernel: a state machine with no I/O, thread, clock or randomness.
+ *
+ * <p>A driver opens one over the rows that it leads, and then repeats: {@link #setTime}, hand over what arrived, {@link
+ * #work}, and if {@link #shouldSeal} then {@link #seal}, commit the rows, and only then send the outputs. A kernel
+ * whose method threw anything but a {@code MalformedException} must be dropped, with its uncommitted rows.
+ */
+public interface Kernel {
+    /** Opens the kernel that {@code rows} hold. Empty rows are a new kernel. */
+    @SuppressWarnings("DoNotCallSuggester")
+    static Kernel open(int id, Rows rows, Programs programs, Settings settings) {
+        throw new UnsupportedOperationException("kernel " + id + rows + programs + settings);
+    }
+
+    /** Comes before any other call, and whenever time has passed. */
+    void setTime(long wallMillis, long steadyMillis);
+
+    /**
+     * Takes a packet that another kernel put out.
+     *
+     * @throws dev.vatline.kernel.bytes.MalformedException and nothing has changed
+     * @throws LostHistoryException if the peer has seen more of this kernel than its rows hold
+     */
+    void receive(int peer, byte[] packet);
+
+    /** Says that packets to a peer may have been lost, so that they go again without waiting for a timeout. */
+    void routeChanged(int peer);
+
+    /** Starts a client's connection. Its number is never used again while this kernel is open. */
+    void clientConnected(long connection, Principal principal);
+
+    /** Takes a packet from a client. If it is malformed, this throws and nothing has changed. */
+    void receiveFromClient(long connection, byte[] packet);
+
+    void clientDisconnected(long connection);
+
+    /** Does about {@code budget} turns and other small steps, and returns whether more are ready. */
+    boolean work(int budget);
+
+    /** How long the driver may sleep before it calls {@link #work} and {@link #shouldSeal}, or Long.MAX_VALUE. */
+    long millisUntilDue();
+
+    /** Whether something is waiting for a commit, or has waited long enough for one to ride on. */
+    boolean shouldSeal();
+
+    /** Writes every change to the rows, and returns the packets that may leave once those have committed. */
+    List<Output> seal();
+
+    Census census();
+
+    /** The most recent failures that nobody observed, oldest first. */
+    List<Unobserved> failures();
+
+    /** Delivers a failed message again. Returns false if there is no such failure, or it cannot be retried. */
+    boolean retry(long failure);
+
+    /** Forgets a failure. Returns false if there is none. */
+    boolean dismiss(long failure);
+}

@@ -1,0 +1,106 @@
+package dev.vatline.kernel.bytes;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the primitives of every binary format in the project. {@link Decoder} reads them. */
+public final class Encoder {
+    private byte[] buffer;
+    private int size;
+
+    public Encoder() {
+        this(64);
+    }
+
+    public Encoder(int capacityBytes) {
+        buffer = new byte[capacityBytes];
+    }
+
+    /** One byte: the low eight bits of {@code value}. */
+    public Encoder tag(int value) {
+        reserve(1);
+        buffer[size++] = (byte) value;
+        return this;
+    }
+
+    public Encoder flag(boolean value) {
+        return tag(value ? 1 : 0);
+    }
+
+    /** Seven bits a byte, low bits first. A negative number takes ten bytes. */
+    public Encoder number(long value) {
+        reserve(10);
+        long rest = value;
+        while ((rest & ~0x7FL) != 0) {
+            buffer[size++] = (byte) (rest | 0x80);
+            rest >>>= 7;
+        }
+        buffer[size++] = (byte) rest;
+        return this;
+    }
+
+    /** A name or a position: its kernel in the top sixteen bits, and the rest, as two numbers. */
+    public Encoder name(long name) {
+        return number(name >>> 48).number(name & 0xFFFF_FFFF_FFFFL);
+    }
+
+    public Encoder names(long[] names) {
+        number(names.length);
+        for (long name : names) {
+            name(name);
+        }
+        return this;
+    }
+
+    public Encoder bytes(byte[] bytes) {
+        return number(bytes.length).raw(bytes, 0, bytes.length);
+    }
+
+    public Encoder text(String text) {
+        return bytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Bytes with no length before them. */
+    public Encoder raw(byte[] bytes, int offset, int length) {
+        reserve(length);
+        System.arraycopy(bytes, offset, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    public <T> Encoder list(Collection<T> items, BiConsumer<T, Encoder> writer) {
+        number(items.size());
+        for (T item : items) {
+            writer.accept(item, this);
+        }
+        return this;
+    }
+
+    public <T> Encoder optional(@Nullable T item, BiConsumer<T, Encoder> writer) {
+        flag(item != null);
+        if (item != null) {
+            writer.accept(item, this);
+        }
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns what was written, and leaves the encoder empty for its next use. */
+    public byte[] finish() {
+        byte[] written = Arrays.copyOf(buffer, size);
+        size = 0;
+        return written;
+    }
+
+    private void reserve(int bytes) {
+        if (bytes > buffer.length - size) {
+            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), buffer.length * 2));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.vatline.kernel.session;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import java.util.List;
+
+/** What a kernel says to a client, always after the commit that makes it true. One packet holds a list of them. */
+public sealed interface ToClient {
+    /** Answers {@link FromClient.Attach}. The events that the client has not seen follow. */
+    record Attached(long savedRequest) implements ToClient {}
+
+    /**
+     * Every request up to this one is saved, or was refused. A refusal comes first, as an {@link Event.Refused}.
+     */
+    record Saved(long request) implements ToClient {}
+
+    /** An incarnation's events are numbered from one, and are kept until they are acknowledged. */
+    record Numbered(long number, Event event) implements ToClient {}
+
+    /** This incarnation is over. The kernel ignores the rest of the connection. */
+    record Ended(String reason) implements ToClient {}
+
+    static byte[] encode(List<ToClient> messages) {
+        return new Encoder().list(messages, ToClient::write).finish();
+    }
+
+    static List<ToClient> decode(byte[] packet) {
+        return Decoder.whole(packet, in -> in.list(ToClient::read));
+    }
+
+    private void write(Encoder out) {
+        switch (this) {
+            case Attached(long savedRequest) -> out.tag(0).number(savedRequest);
+            case Saved(long request) -> out.tag(1).number(request);
+            case Numbered(long number, Event event) -> event.write(out.tag(2).number(number));
+            case Ended(String reason) -> out.tag(3).text(reason);
+        }
+    }
+
+    private static ToClient read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 -> new Attached(in.number());
+            case 1 -> new Saved(in.number());
+            case 2 -> new Numbered(in.number(), Event.read(in));
+            case 3 -> new Ended(in.text());
+            default -> throw Decoder.unknown("kernel message", tag);
+        };
+    }
+}

@@ -1,0 +1,29 @@
+package dev.vatline.kernel.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a kernel remembers: ordered keys and their values. Reads see every earlier write, committed or not. The
+ * driver commits the writes between two seals as one batch.
+ *
+ * <p>Keys sort as unsigned bytes. A key's first byte is its space, and a scan stays within one space. Neither side
+ * changes an array after handing it over.
+ */
+public interface Rows {
+    /** One key and its value. */
+    record Row(byte[] key, byte[] value) {}
+
+    byte @Nullable [] get(byte[] key);
+
+    /** Up to {@code limit} rows with {@code from <= key < to}, from the lowest key or from the highest. */
+    List<Row> scan(byte[] from, byte[] to, int limit, boolean descending);
+
+    /** Writes a key that is known to be absent. If it is deleted before a checkpoint, the checkpoint never sees it. */
+    void insert(byte[] key, byte[] value);
+
+    /** Writes a key that may be present. */
+    void put(byte[] key, byte[] value);
+
+    void delete(byte[] key);
+}

@@ -1,0 +1,45 @@
+package dev.vatline.kernel.turn;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One message for one object, and all that its turn can read. It is valid only during that turn. */
+public interface Delivery {
+    /** One saved row of the object. */
+    record SavedRow(byte[] key, Value value) {}
+
+    String vatName();
+
+    /** Which program the vat runs, as {@link Act.MakeVat} named it. */
+    String program();
+
+    long object();
+
+    Value message();
+
+    /** Whether the object saved this message itself, with {@link Act.Await}. */
+    boolean isContinuation();
+
+    /** What the client that sent this message to a {@linkplain Names#host host} may do. Null for any other message. */
+    byte @Nullable [] grant();
+
+    /** Since the epoch. It never goes back, even when leadership moves. */
+    long timeMillis();
+
+    /** The object's fields as last saved. Null only for a {@linkplain Names#host host} that has saved none. */
+    @Nullable
+    Value state();
+
+    @Nullable
+    Value row(byte[] key);
+
+    /** Up to {@code limit} of the object's rows with {@code from <= key < to}, in unsigned byte order. */
+    List<SavedRow> rows(byte[] from, byte[] to, int limit, boolean descending);
+
+    /** What a promise in the c-list has settled to, or null if the vat has not been told. */
+    @Nullable
+    Outcome outcome(long promise);
+
+    /** A name that nothing has had before. */
+    long fresh(Names.Kind kind);
+}

@@ -1,0 +1,21 @@
+package dev.vatline.log;
+
+import dev.vatline.kernel.store.Rows;
+
+/**
+ * One replica's time as the leader of a kernel. It starts once everything that earlier leaders committed is in {@link
+ * #rows}. When it ends, uncommitted writes are forgotten and waiting callbacks never run.
+ */
+public interface Leadership {
+    /** The committed state, under every write of this leadership. */
+    Rows rows();
+
+    /**
+     * Appends the writes since the last call as one batch, and returns at once. Runs {@code then} on the loop when that
+     * batch and all before it have been synced by a majority. With no writes, it only waits for earlier batches.
+     */
+    void commit(Runnable then);
+
+    /** Whether so much is waiting to commit that the kernel should not run further ahead. */
+    boolean isBacklogged();
+}

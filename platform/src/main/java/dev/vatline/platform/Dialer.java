@@ -1,0 +1,7 @@
+package dev.vatline.platform;
+
+/** Opens connections. */
+public interface Dialer {
+    /** Returns at once. A failure to connect reaches the listener as a close. */
+    Connection dial(Address address, Loop loop, Connection.Listener listener);
+}

@@ -1,0 +1,32 @@
+package dev.vatline.platform;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread of control and its clocks. Each piece of state belongs to one loop. Only {@link #execute} may be called
+ * from outside it.
+ */
+public interface Loop {
+    /** A task that has not run yet. */
+    interface Timer {
+        void cancel();
+    }
+
+    /** Runs a task later, after those already waiting. */
+    void execute(Runnable task);
+
+    Timer schedule(long delayNanos, Runnable task);
+
+    /**
+     * Runs work that blocks, such as a sync, away from the loop. Then runs {@code then} on the loop, with what the work
+     * threw or with null. Two pieces of work may run at once, and end in either order.
+     */
+    void offload(Runnable work, Consumer<@Nullable RuntimeException> then);
+
+    /** A clock that never goes back, from an arbitrary start. */
+    long steadyNanos();
+
+    /** Since the epoch. It can jump either way. */
+    long wallMillis();
+}
