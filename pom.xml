@@ -18,6 +18,7 @@
 
   <modules>
     <module>api</module>
+    <module>oracle</module>
     <module>kernel</module>
     <module>runtime</module>
     <module>platform</module>
@@ -44,6 +45,11 @@
       <dependency>
         <groupId>dev.vatline</groupId>
         <artifactId>vatline-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.vatline</groupId>
+        <artifactId>vatline-oracle</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

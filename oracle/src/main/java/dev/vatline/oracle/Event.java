@@ -1,0 +1,68 @@
+package dev.vatline.oracle;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thing that a program did or saw. A history needs only {@link Sent} and {@link Delivered}. Each other kind that it
+ * records lets the oracle demand more.
+ */
+public sealed interface Event {
+    /** The vat made an object. Calls on it may fail only if this vat has {@link Ended}. */
+    record Created(Ref object) implements Event {}
+
+    /** The vat sent a message, under a name of its own choice that is unique in the history. */
+    record Sent(
+            String message,
+            Ref target,
+            List<Ref> arguments,
+            @Nullable Ref result) implements Event {}
+
+    /** The turn for this message will throw. Its sender says so, because such a turn can record nothing durably. */
+    record WillThrow(String message, String cause) implements Event {}
+
+    /**
+     * A turn began.
+     *
+     * @param untold promises that the vat holds, and that this turn finds it has not been told of
+     */
+    record Delivered(String message, Ref object, List<Ref> arguments, List<Ref> untold) implements Event {}
+
+    /** The turn for a message ended. */
+    record Returned(String message, Result result) implements Event {}
+
+    /** The vat used the resolver of a promise. Where several race, each must resolve it to different data. */
+    record Resolved(Ref promise, Result result) implements Event {}
+
+    /** The vat saw what a promise has settled to. */
+    record Told(Ref promise, Result result) implements Event {}
+
+    /** These are now all the promises that one object of the vat has saved. */
+    record Holds(Ref holder, List<Ref> promises) implements Event {}
+
+    /** The vat asked to be woken once, when {@code needed} of the promises have settled or at the deadline. */
+    record Awaited(String id, List<Ref> promises, int needed, long deadlineMillis) implements Event {
+        public static final long NEVER = Long.MAX_VALUE;
+    }
+
+    /** The vat was woken. {@link Told} events in the same step say what had settled. */
+    record Woken(String id) implements Event {}
+
+    /** The vat withdrew a wait that had not woken it. */
+    record Cancelled(String id) implements Event {}
+
+    /** Someone asked for a vat to be ended. From some moment on, its calls and waits may come to nothing. */
+    record Ended(String vat) implements Event {}
+
+    /** Money entered the system. */
+    record Minted(long cents) implements Event {}
+
+    /** What an account holds now. */
+    record Balance(String account, long cents) implements Event {}
+
+    /** A table was measured, and may have at most {@code limit} entries at that moment. */
+    record Counted(String table, long entries, long limit) implements Event {}
+
+    /** A program or its host saw for itself that something is wrong. */
+    record Complained(String complaint) implements Event {}
+}

@@ -1,0 +1,125 @@
+package dev.vatline.oracle;
+
+import dev.vatline.oracle.Violation.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A history, indexed: who sent what, what was delivered, and where each promise leads. */
+final class Facts {
+    /** An event, the index of its step, and its rank among all the events of the history. */
+    record At<E extends Event>(E event, int step, long rank) {}
+
+    /** What a program resolved a promise to, and the event in which it did. */
+    record Resolution(Result result, At<?> at) {}
+
+    /**
+     * Where a reference leads.
+     *
+     * @param promises those on the way, in order
+     * @param end an object, data or a program's failure. Null if the last promise has no resolution, or in a cycle.
+     */
+    record Chain(List<Ref> promises, @Nullable Result end) {
+        @Nullable
+        Ref object() {
+            return end instanceof Result.Reference(Ref object) ? object : null;
+        }
+    }
+
+    final List<Step> history;
+    final Map<String, At<Event.Sent>> sends = new LinkedHashMap<>();
+    final Map<String, At<Event.Delivered>> deliveries = new LinkedHashMap<>();
+    final List<At<Event.Told>> tellings = new ArrayList<>();
+    final Map<Ref, Event.Sent> callsByResult = new HashMap<>();
+    final Map<Ref, Resolution> resolutions = new HashMap<>();
+    final Map<String, String> throwers = new HashMap<>();
+    final Set<String> endedVats = new HashSet<>();
+    private final Map<Ref, String> owners = new HashMap<>();
+
+    Facts(List<Step> history, Consumer<Violation> violations) {
+        this.history = history;
+        List<At<Event.Returned>> returns = new ArrayList<>();
+        List<At<Event.Resolved>> resolves = new ArrayList<>();
+        long rank = 0;
+        for (int step = 0; step < history.size(); step++) {
+            for (Event event : history.get(step).events()) {
+                rank++;
+                switch (event) {
+                    case Event.Sent sent -> add(new At<>(sent, step, rank), violations);
+                    case Event.Delivered delivered -> {
+                        if (deliveries.putIfAbsent(delivered.message(), new At<>(delivered, step, rank)) != null) {
+                            violations.accept(
+                                    Violation.of(Rule.EXACTLY_ONCE, "{0} was delivered twice", delivered.message()));
+                        }
+                    }
+                    case Event.Returned returned -> returns.add(new At<>(returned, step, rank));
+                    case Event.Resolved resolved -> resolves.add(new At<>(resolved, step, rank));
+                    case Event.Told told -> tellings.add(new At<>(told, step, rank));
+                    case Event.WillThrow(String message, String cause) -> throwers.put(message, cause);
+                    case Event.Created(Ref object) ->
+                        owners.put(object, history.get(step).vat());
+                    case Event.Ended(String vat) -> endedVats.add(vat);
+                    default -> {}
+                }
+            }
+        }
+        for (At<Event.Returned> at : returns) {
+            At<Event.Sent> sent = sends.get(at.event.message());
+            if (sent != null && sent.event.result() != null) {
+                resolutions.putIfAbsent(sent.event.result(), new Resolution(at.event.result(), at));
+            }
+        }
+        pickWinners(resolves);
+    }
+
+    private void add(At<Event.Sent> at, Consumer<Violation> violations) {
+        if (sends.putIfAbsent(at.event.message(), at) != null) {
+            violations.accept(Violation.of(Rule.EXACTLY_ONCE, "{0} was sent twice", at.event.message()));
+        } else if (at.event.result() != null) {
+            callsByResult.put(at.event.result(), at.event);
+        }
+    }
+
+    /** Of resolvers that race, the winner is one whose data someone saw. Whoever saw another's is then wrong. */
+    private void pickWinners(List<At<Event.Resolved>> resolves) {
+        Set<Result> seen = new HashSet<>();
+        tellings.forEach(at -> seen.add(at.event.result()));
+        for (At<Event.Resolved> at : resolves) {
+            Resolution rival = resolutions.get(at.event.promise());
+            if (rival == null || (!seen.contains(rival.result) && seen.contains(at.event.result()))) {
+                resolutions.put(at.event.promise(), new Resolution(at.event.result(), at));
+            }
+        }
+    }
+
+    Chain follow(Ref start) {
+        if (!start.isPromise()) {
+            return new Chain(List.of(), new Result.Reference(start));
+        }
+        Set<Ref> promises = new LinkedHashSet<>();
+        Result next = new Result.Reference(start);
+        while (next instanceof Result.Reference(Ref ref) && ref.isPromise()) {
+            Resolution resolution = resolutions.get(ref);
+            if (!promises.add(ref) || resolution == null) {
+                return new Chain(List.copyOf(promises), null);
+            }
+            next = resolution.result;
+        }
+        return new Chain(List.copyOf(promises), next);
+    }
+
+    boolean mayHaveEnded(Ref object) {
+        return endedVats.contains(owners.get(object));
+    }
+
+    Step stepOf(At<?> at) {
+        return history.get(at.step);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.vatline.oracle;
+
+import dev.vatline.oracle.Violation.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Judges a finished run by what its programs did and saw. It knows nothing of kernels, fences or paths.
+ *
+ * <p>A history is a list of {@link Step}s. It must have each vat's steps, and each object's deliveries, in the order in
+ * which they happened. Nothing else about the order of the list matters, so the logs of separate machines can simply be
+ * joined. The work is close to linear in its length.
+ */
+public final class Oracle {
+    private Oracle() {}
+
+    /** Every violation in a history that has come to rest: each send has had time to arrive, and each wait to end. */
+    public static List<Violation> check(List<Step> history) {
+        List<Violation> violations = new ArrayList<>();
+        Facts facts = new Facts(history, violations::add);
+        Deliveries.check(facts, violations::add);
+        Order.check(facts, Causality.sort(facts, violations::add), violations::add);
+        Results.check(facts, violations::add);
+        Waits.check(facts, violations::add);
+        checkBooks(history, violations);
+        return violations;
+    }
+
+    private static void checkBooks(List<Step> history, List<Violation> violations) {
+        long minted = 0;
+        Map<String, Long> balances = new HashMap<>();
+        for (Step step : history) {
+            for (Event event : step.events()) {
+                if (event instanceof Event.Minted(long cents)) {
+                    minted += cents;
+                } else if (event instanceof Event.Balance(String account, long cents)) {
+                    balances.put(account, cents);
+                } else if (event instanceof Event.Counted(String table, long entries, long limit) && entries > limit) {
+                    violations.add(Violation.of(
+                            Rule.RETIREMENT, "{0} has {1} in {2}, over {3}", step.vat(), entries, table, limit));
+                } else if (event instanceof Event.Complained(String complaint)) {
+                    violations.add(Violation.of(Rule.COMPLAINT, "{0}: {1}", step.vat(), complaint));
+                }
+            }
+        }
+        long held = balances.values().stream().mapToLong(Long::longValue).sum();
+        if (held != minted) {
+            violations.add(Violation.of(Rule.MONEY, "{0} cents were minted, and accounts hold {1}", minted, held));
+        }
+    }
+}

@@ -1,0 +1,172 @@
+package dev.vatline.oracle;
+
+import dev.vatline.oracle.Violation.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * E-order: send order, forks, and resolution as a fork.
+ *
+ * <p>Each reference that a vat holds has a past: the messages that the next send on it must follow. They all lead to
+ * one object, so the whole set can be summed up by the one that was delivered last.
+ */
+final class Order {
+    /** The message of a past that was delivered last. One that was never delivered outranks them all. */
+    private record Past(String message, long rank) {
+        static final Past EMPTY = new Past("", 0);
+
+        Past and(Past other) {
+            return other.rank > rank ? other : this;
+        }
+    }
+
+    /** What a message or a resolution takes along: the past of its target, and of each reference in it. */
+    private record Fork(Past target, List<Past> passed) {}
+
+    /** One vat's pasts. */
+    private static final class View {
+        final Map<Ref, Past> pasts = new HashMap<>();
+        final Map<Ref, Past> ownSends = new HashMap<>();
+
+        /** Once a vat is told, a promise that it holds and the object are one reference. */
+        final Map<Ref, Ref> told = new HashMap<>();
+
+        final Map<String, List<Ref>> holdings = new HashMap<>();
+        final Map<Ref, Integer> holders = new HashMap<>();
+        final List<Ref> touched = new ArrayList<>();
+
+        Past pastOf(Ref ref) {
+            return pasts.getOrDefault(told.getOrDefault(ref, ref), Past.EMPTY);
+        }
+
+        void extend(Ref ref, Past past) {
+            pasts.merge(told.getOrDefault(ref, ref), past, Past::and);
+            touched.add(ref);
+        }
+
+        void hold(String holder, List<Ref> promises) {
+            promises.forEach(promise -> holders.merge(promise, 1, Integer::sum));
+            for (Ref promise : holdings.getOrDefault(holder, List.of())) {
+                holders.merge(promise, -1, (held, change) -> held == 1 ? null : held + change);
+                touched.add(promise);
+            }
+            holdings.put(holder, promises);
+        }
+
+        /** A promise that is let go and comes back starts a new fork. An object never forgets. */
+        void endTurn() {
+            for (Ref ref : touched) {
+                if (ref.isPromise() && !holders.containsKey(ref)) {
+                    told.remove(ref);
+                    pasts.put(ref, ownSends.getOrDefault(ref, Past.EMPTY));
+                }
+            }
+            touched.clear();
+        }
+    }
+
+    private final Facts facts;
+    private final Consumer<Violation> violations;
+    private final Map<String, View> views = new HashMap<>();
+    private final Map<Event, Fork> forks = new HashMap<>();
+
+    private Order(Facts facts, Consumer<Violation> violations) {
+        this.facts = facts;
+        this.violations = violations;
+    }
+
+    static void check(Facts facts, List<Step> inCausalOrder, Consumer<Violation> violations) {
+        Order order = new Order(facts, violations);
+        for (Step step : inCausalOrder) {
+            View view = order.views.computeIfAbsent(step.vat(), _ -> new View());
+            step.events().forEach(event -> order.apply(view, event));
+            view.endTurn();
+        }
+    }
+
+    private void apply(View view, Event event) {
+        switch (event) {
+            case Event.Sent sent -> send(view, sent);
+            case Event.Delivered delivered -> deliver(view, delivered);
+            case Event.Returned returned ->
+                fork(view, event, Past.EMPTY, returned.result().refs());
+            case Event.Resolved resolved ->
+                fork(view, event, Past.EMPTY, resolved.result().refs());
+            case Event.Told told -> tell(view, told);
+            case Event.Holds(Ref holder, List<Ref> promises) -> view.hold(holder.name(), promises);
+            case Event.Awaited awaited -> view.hold(awaited.id(), awaited.promises());
+            case Event.Woken(String id) -> view.hold(id, List.of());
+            case Event.Cancelled(String id) -> view.hold(id, List.of());
+            default -> {}
+        }
+    }
+
+    private void fork(View view, Event event, Past target, List<Ref> passed) {
+        forks.put(event, new Fork(target, passed.stream().map(view::pastOf).toList()));
+    }
+
+    private void send(View view, Event.Sent sent) {
+        Past before = view.pastOf(sent.target());
+        Facts.At<Event.Delivered> delivery = facts.deliveries.get(sent.message());
+        if (delivery != null || !facts.throwers.containsKey(sent.message())) {
+            Past own = new Past(sent.message(), delivery == null ? Long.MAX_VALUE : delivery.rank());
+            view.extend(sent.target(), own);
+            view.ownSends.merge(sent.target(), own, Past::and);
+        }
+        fork(view, sent, before, sent.arguments());
+    }
+
+    private void deliver(View view, Event.Delivered delivered) {
+        Facts.At<Event.Sent> sent = facts.sends.get(delivered.message());
+        Facts.At<Event.Delivered> at = facts.deliveries.get(delivered.message());
+        Fork fork = sent == null ? null : forks.get(sent.event());
+        if (sent == null || at == null || fork == null) {
+            return; // a message from nowhere, which Deliveries reports
+        }
+        Past before = fork.target.and(sentByResolvers(facts.follow(sent.event().target())));
+        if (before.rank >= at.rank()) {
+            violations.accept(Violation.of(
+                    Rule.ORDER, "{0} overtook {1} at {2}", delivered.message(), before.message, delivered.object()));
+        }
+        receive(view, sent.event().arguments(), fork);
+    }
+
+    private void tell(View view, Event.Told told) {
+        Facts.Chain chain = facts.follow(told.promise());
+        if (!told.result().equals(chain.end())) {
+            return; // a failure, which orders nothing, or a wrong result, which Results reports
+        }
+        if (told.result() instanceof Result.Reference(Ref object)) {
+            Past past = view.pastOf(told.promise()).and(sentByResolvers(chain));
+            view.told.put(told.promise(), object);
+            view.extend(told.promise(), past);
+        } else {
+            receive(view, told.result().refs(), forkAt(chain.promises().getLast()));
+        }
+    }
+
+    private static void receive(View view, List<Ref> refs, Fork fork) {
+        for (int i = 0; i < fork.passed.size(); i++) {
+            view.extend(refs.get(i), fork.passed.get(i));
+        }
+    }
+
+    private Past sentByResolvers(Facts.Chain chain) {
+        Past past = Past.EMPTY;
+        if (chain.object() != null) {
+            for (Ref promise : chain.promises()) {
+                past = forkAt(promise).passed.stream().reduce(past, Past::and);
+            }
+        }
+        return past;
+    }
+
+    private Fork forkAt(Ref promise) {
+        Facts.Resolution resolution = facts.resolutions.get(promise);
+        Fork fork = resolution == null ? null : forks.get(resolution.at().event());
+        return fork == null ? new Fork(Past.EMPTY, List.of()) : fork;
+    }
+}

@@ -1,0 +1,85 @@
+package dev.vatline.oracle;
+
+import dev.vatline.oracle.Result.Certainty;
+import dev.vatline.oracle.Violation.Rule;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Every holder is told what the promise was really resolved to, and a failure tells the truth about its call. */
+final class Results {
+    private Results() {}
+
+    static void check(Facts facts, Consumer<Violation> violations) {
+        for (Facts.At<Event.Told> at : facts.tellings) {
+            Event.Told told = at.event();
+            String vat = facts.stepOf(at).vat();
+            Result end = facts.follow(told.promise()).end();
+            if (told.result() instanceof Result.Failure failure && (end == null || end instanceof Result.Failure)) {
+                String cause = firstCause(facts, told.promise());
+                if (cause != null && !cause.equals(failure.cause())) {
+                    violations.accept(wrong(vat, told, cause));
+                }
+                Event.Sent call = facts.callsByResult.get(told.promise());
+                if (call != null && !truths(facts, call).contains(failure.certainty())) {
+                    violations.accept(Violation.of(
+                            Rule.RIGHT_RESULT,
+                            "{0} was told through {1} that {2} is {3}, not {4}",
+                            vat,
+                            told.promise(),
+                            call.message(),
+                            failure,
+                            truths(facts, call)));
+                }
+            } else if (!told.result().equals(end)) {
+                violations.accept(wrong(vat, told, end == null ? "broken" : end));
+            }
+        }
+    }
+
+    private static Violation wrong(String vat, Event.Told told, Object expected) {
+        return Violation.of(
+                Rule.RIGHT_RESULT,
+                "{0} was told that {1} is {2}, not {3}",
+                vat,
+                told.promise(),
+                told.result(),
+                expected);
+    }
+
+    /** What a failure of this call may say. */
+    private static Set<Certainty> truths(Facts facts, Event.Sent call) {
+        Ref object = facts.follow(call.target()).object();
+        boolean ended = object != null && facts.mayHaveEnded(object);
+        if (facts.deliveries.containsKey(call.message())) {
+            return EnumSet.of(Certainty.THREW, Certainty.UNKNOWN);
+        }
+        if (object != null && facts.throwers.containsKey(call.message())) {
+            return ended ? EnumSet.allOf(Certainty.class) : EnumSet.of(Certainty.THREW);
+        }
+        return ended ? EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN) : EnumSet.of(Certainty.NOT_RUN);
+    }
+
+    /** The program's error that broke a promise, or the calls that it waited behind. Null if the system broke it. */
+    private static @Nullable String firstCause(Facts facts, Ref promise) {
+        Set<Ref> seen = new HashSet<>();
+        for (Ref next = promise; seen.add(next); ) {
+            Facts.Chain chain = facts.follow(next);
+            if (chain.end() != null) {
+                return chain.end() instanceof Result.Failure failure ? failure.cause() : null;
+            }
+            Event.Sent call = facts.callsByResult.get(chain.promises().getLast());
+            if (call == null || facts.deliveries.containsKey(call.message())) {
+                return null;
+            }
+            Ref object = facts.follow(call.target()).object();
+            if (object != null) {
+                return facts.mayHaveEnded(object) ? null : facts.throwers.get(call.message());
+            }
+            next = call.target();
+        }
+        return null;
+    }
+}
