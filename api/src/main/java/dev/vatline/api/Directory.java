@@ -1,0 +1,27 @@
+package dev.vatline.api;
+
+import java.util.List;
+
+/**
+ * The cluster's named vats. A name stands for the vat's first object. Every result can be called at once: the calls
+ * travel behind the request, with no round trip.
+ */
+public interface Directory {
+    /** One named vat. Its program is empty if its classes are on the nodes' class path. */
+    record Entry(String name, String program, String className, int kernel, String region) {}
+
+    /** Fails with {@code NoSuchVat} if the name is free. */
+    <T extends Remote> T lookup(String name, Class<T> type);
+
+    /** Fails with {@code VatExists} if the name is taken. If the constructor throws, the name stays free. */
+    <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint);
+
+    /** Looks the name up, and creates the vat if there is none. */
+    <T extends Remote> T getOrCreate(String name, Class<T> type, Blueprint blueprint);
+
+    /** Up to {@code limit} vats (at most 1,000) in order, whose names start with a prefix and come after a name. */
+    Promise<List<Entry>> list(String prefix, String after, int limit);
+
+    /** Ends a vat: its state is discarded, references to its objects break, and its name becomes free. */
+    Promise<Void> end(String name);
+}

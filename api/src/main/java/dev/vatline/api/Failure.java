@@ -1,0 +1,66 @@
+package dev.vatline.api;
+
+import java.util.Objects;
+
+/** Why a promise failed. Its type, message and origin are those of the first cause. It can be saved and passed. */
+public final class Failure extends RuntimeException {
+    /** What became of the call. */
+    public enum Certainty {
+        /** The method never started, so it is safe to refund or to try again. */
+        NOT_RUN,
+        /** The method started. It threw, which undid its turn, or it returned a promise that failed. */
+        THREW,
+        /** The method may have taken effect. */
+        UNKNOWN
+    }
+
+    private final Certainty certainty;
+    private final String type;
+    private final String message;
+    private final String origin;
+
+    public Failure(Certainty certainty, String type, String message, String origin) {
+        super(null, null, false, false);
+        this.certainty = certainty;
+        this.type = type;
+        this.message = message;
+        this.origin = origin;
+    }
+
+    /** The failure that an error stands for. A {@code Failure} stands for itself. */
+    public static Failure of(Throwable error, String origin) {
+        if (error instanceof Failure failure) {
+            return failure;
+        }
+        String message = Objects.requireNonNullElse(error.getMessage(), "");
+        return new Failure(Certainty.THREW, error.getClass().getSimpleName(), message, origin);
+    }
+
+    public Certainty certainty() {
+        return certainty;
+    }
+
+    /** The simple name of the exception's class, or one of the system's types such as {@code UnknownMethod}. */
+    public String type() {
+        return type;
+    }
+
+    public String message() {
+        return message;
+    }
+
+    /** Where it began: a vat and its method, a client or a kernel. */
+    public String origin() {
+        return origin;
+    }
+
+    @Override
+    public String getMessage() {
+        String fate = switch (certainty) {
+            case NOT_RUN -> "not run";
+            case THREW -> "threw";
+            case UNKNOWN -> "outcome unknown";
+        };
+        return type + ": " + message + " (" + fate + "; from " + origin + ")";
+    }
+}

@@ -1,0 +1,53 @@
+package dev.vatline.api.spi;
+
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Directory;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.api.Timer;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the runtime does for {@link Durable}. Programs cannot use this package. */
+public abstract class CurrentTurn {
+    private static final ThreadLocal<@Nullable CurrentTurn> CURRENT = new ThreadLocal<>();
+
+    public static CurrentTurn get() {
+        CurrentTurn turn = CURRENT.get();
+        if (turn == null) {
+            throw new IllegalStateException("a Durable object works only in a vat, during a turn");
+        }
+        return turn;
+    }
+
+    /** Starts a turn on this thread, or with null ends it. */
+    public static void set(@Nullable CurrentTurn turn) {
+        CURRENT.set(turn);
+    }
+
+    public abstract Instant now();
+
+    public abstract long uniqueId();
+
+    public abstract String vatName();
+
+    public abstract <T extends @Nullable Object> Deferred<T> newPromise();
+
+    public abstract Directory directory();
+
+    public abstract <K, V> Table<K, V> table(Durable<?> owner);
+
+    public abstract <T extends Remote> T export(Class<T> type, T object);
+
+    public abstract long nameOf(Durable<?> object);
+
+    public abstract <S> S await(
+            Durable<S> owner, Collection<? extends Remote> promises, int needed, @Nullable Instant deadline);
+
+    public abstract <S> Timer schedule(Durable<S> owner, Instant time, Consumer<S> step);
+
+    public abstract void cancel(Timer timer);
+}

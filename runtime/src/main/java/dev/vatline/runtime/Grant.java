@@ -1,0 +1,52 @@
+package dev.vatline.runtime;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import java.util.List;
+
+/**
+ * What a client's token allows. The node that checks the token encodes this into the connection's principal, and hosts
+ * enforce it.
+ *
+ * @param holder the principal's name. Each holder has its own session names.
+ * @param administer whether it may deploy programs, and create, list and end vats
+ * @param names the vats that it may look up: whole names, or prefixes that end in {@code *}
+ */
+public record Grant(String holder, boolean administer, List<String> names) {
+    private static final int VERSION = 1;
+
+    public static Grant everything(String holder) {
+        return new Grant(holder, true, List.of("*"));
+    }
+
+    public boolean mayLookUp(String name) {
+        for (String pattern : names) {
+            boolean matches = pattern.endsWith("*")
+                    ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
+                    : name.equals(pattern);
+            if (matches) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public byte[] encode() {
+        return new Encoder()
+                .tag(VERSION)
+                .text(holder)
+                .flag(administer)
+                .list(names, (name, out) -> out.text(name))
+                .finish();
+    }
+
+    public static Grant decode(byte[] bytes) {
+        return Decoder.whole(bytes, in -> {
+            int version = in.tag();
+            if (version != VERSION) {
+                throw Decoder.unknown("grant", version);
+            }
+            return new Grant(in.text(), in.flag(), in.list(Decoder::text));
+        });
+    }
+}

@@ -1,0 +1,18 @@
+package dev.vatline.runtime;
+
+import java.util.List;
+
+/** The cluster's kernels, as this node knows them. Any kernel's thread may call it, and it must not block. */
+public interface Topology {
+    /** How many kernels, from kernel zero, hold the directory. It is the same everywhere for the cluster's life. */
+    int shards();
+
+    /** The region of each kernel, by its number. The list is immutable, and a later one may be longer. */
+    List<String> regions();
+
+    /** A cluster that never grows, in which every kernel holds a part of the directory. */
+    static Topology fixed(List<String> regions) {
+        record Fixed(int shards, List<String> regions) implements Topology {}
+        return new Fixed(regions.size(), List.copyOf(regions));
+    }
+}
