@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * records lets the oracle demand more.
  */
 public sealed interface Event {
-    /** The vat made an object. Calls on it may fail only if this vat has {@link Ended}. */
-    record Created(Ref object) implements Event {}
+    /** The vat made an object or a promise. Calls on the object may fail only if this vat has {@link Ended}. */
+    record Created(Ref ref) implements Event {}
 
     /** The vat sent a message, under a name of its own choice that is unique in the history. */
     record Sent(
@@ -45,8 +45,8 @@ public sealed interface Event {
         public static final long NEVER = Long.MAX_VALUE;
     }
 
-    /** The vat was woken. {@link Told} events in the same step say what had settled. */
-    record Woken(String id) implements Event {}
+    /** The vat was woken, and found that these of the wait's promises had not settled. */
+    record Woken(String id, List<Ref> untold) implements Event {}
 
     /** The vat withdrew a wait that had not woken it. */
     record Cancelled(String id) implements Event {}

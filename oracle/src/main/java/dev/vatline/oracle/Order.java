@@ -98,7 +98,7 @@ final class Order {
             case Event.Told told -> tell(view, told);
             case Event.Holds(Ref holder, List<Ref> promises) -> view.hold(holder.name(), promises);
             case Event.Awaited awaited -> view.hold(awaited.id(), awaited.promises());
-            case Event.Woken(String id) -> view.hold(id, List.of());
+            case Event.Woken(String id, List<Ref> _) -> view.hold(id, List.of());
             case Event.Cancelled(String id) -> view.hold(id, List.of());
             default -> {}
         }

@@ -69,7 +69,7 @@ public final class Story {
             case Event.Awaited wait ->
                 "waits as " + wait.id() + " for " + wait.needed() + " of " + wait.promises()
                         + (wait.deadlineMillis() == Event.Awaited.NEVER ? "" : " until " + wait.deadlineMillis());
-            case Event.Woken(String id) -> "wakes from " + id;
+            case Event.Woken(String id, List<Ref> _) -> "wakes from " + id;
             case Event.Cancelled(String id) -> "cancels " + id;
             case Event.Ended(String vat) -> "ends " + vat;
             case Event.Minted(long cents) -> "mints " + cents;

@@ -47,7 +47,7 @@ final class Waits {
             switch (event) {
                 case Event.Awaited wait -> begin(wait, told);
                 case Event.Cancelled(String id) -> open.remove(id);
-                case Event.Woken(String id) -> wake(id, told, step.timeMillis());
+                case Event.Woken(String id, List<Ref> untold) -> wake(id, untold, step.timeMillis());
                 case Event.Delivered delivered -> deliver(delivered.message());
                 default -> {}
             }
@@ -63,15 +63,13 @@ final class Waits {
         }
     }
 
-    private void wake(String id, Set<Ref> told, long timeMillis) {
+    private void wake(String id, List<Ref> untold, long timeMillis) {
         Event.Awaited wait = open.remove(id);
         if (wait == null) {
             violations.accept(Violation.of(Rule.WAKING, "{0} woke {1} again, or after it was cancelled", id, vat));
             return;
         }
-        long settled = wait.promises().stream()
-                .filter(ref -> ref.isObject() || told.contains(ref))
-                .count();
+        int settled = wait.promises().size() - untold.size();
         if (timeMillis < wait.deadlineMillis() && (wait.promises().isEmpty() || settled < wait.needed())) {
             violations.accept(Violation.of(Rule.WAKING, "{0} woke {1} before it was due", id, vat));
         }

@@ -1,0 +1,293 @@
+package dev.vatline.oracle.program;
+
+import dev.vatline.oracle.Event;
+import dev.vatline.oracle.Ref;
+import dev.vatline.oracle.Result;
+import dev.vatline.oracle.program.Letter.Purpose;
+import dev.vatline.oracle.program.Temperament.Habit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The things that a turn does at random, each noted in the history as it is done. */
+final class Moves {
+    static final Result.Data NOTHING = new Result.Data("nothing");
+    private static final long NEVER = Event.Awaited.NEVER;
+
+    private final Hand hand;
+    private final Stage stage;
+    private final Voice voice;
+    private final Memory memory;
+    private int fuel;
+
+    Moves(Hand hand, int fuel) {
+        this.hand = hand;
+        this.fuel = fuel;
+        stage = hand.stage;
+        voice = hand.voice;
+        memory = hand.memory;
+    }
+
+    static String causeOf(String id) {
+        return "tantrum-" + id;
+    }
+
+    String id(String prefix) {
+        return prefix + voice.fresh();
+    }
+
+    void spendAll() {
+        while (fuel > 0) {
+            if (!memory.rights.isEmpty() && hand.chance(20)) {
+                use(memory.rights.remove(hand.dice.nextInt(memory.rights.size())));
+            }
+            tidy();
+            if (hand.chance(Habit.NEW_PROMISES, 8)) {
+                hand.take(newPromise());
+            } else if (hand.chance(Habit.NEW_OBJECTS, 5)) {
+                hand.take(newObject());
+            }
+            if (hand.chance(Habit.CHAINS, 12)) {
+                chain();
+            } else if (hand.chance(Habit.JOINS_AND_TIMERS, 10)) {
+                join();
+            } else if (hand.chance(Habit.WAITS, 8)) {
+                await(List.of(hand.pick()), 1, NEVER);
+            } else if (memory.cents > 0 && hand.chance(Habit.PAYMENTS, 10)) {
+                pay();
+            } else {
+                sendOn(hand.chance(50) ? hand.pick() : hand.pickObject());
+            }
+        }
+    }
+
+    private void tidy() {
+        if (hand.chance(memory.temperament.forgetPercent() / 4)) {
+            memory.refs.remove(hand.pick());
+        }
+        if (memory.open && hand.chance(Habit.ROWS, 10)) {
+            Ref ref = hand.pick();
+            new Shelf(hand).put(ref);
+            memory.refs.remove(ref);
+        } else if (hand.chance(Habit.ROWS, 5)) {
+            new Shelf(hand).removeAny();
+        }
+        if (!memory.waits.isEmpty() && hand.chance(10)) {
+            String id = hand.anyOf(List.copyOf(memory.waits.keySet()));
+            voice.note(new Event.Cancelled(id));
+            stage.cancel(memory.waits.getOrDefault(id, 0L));
+            memory.waits.remove(id);
+        }
+    }
+
+    // Calls
+
+    void sendOn(Ref target) {
+        if (fuel > 0) {
+            if (hand.chance(Habit.ONE_WAY_CALLS, 25)) {
+                Letter letter = write(target);
+                voice.tell(target, letter.write());
+                noteSent(letter, target, null);
+            } else {
+                dispose(call(target, write(target)));
+            }
+        }
+    }
+
+    private void chain() {
+        Ref target = hand.pick();
+        for (int hops = hand.dice.nextInt(2, 6); hops > 0; hops--) {
+            target = call(target, write(target));
+            if (hand.chance(10)) {
+                hand.take(target);
+            }
+        }
+        if (hand.chance(25)) {
+            fuel = Math.max(fuel, 1);
+            sendOn(target);
+        } else {
+            dispose(target);
+        }
+    }
+
+    private void pay() {
+        fuel--;
+        long cents = hand.dice.nextLong(1, memory.cents + 1);
+        changeBalance(-cents);
+        Ref paid = call(hand.pick(), new Letter(Purpose.PAY, id("m"), cents, List.of()));
+        save(new Letter(Purpose.SETTLE, id("w"), cents, List.of(paid)), List.of(paid), 1, NEVER);
+    }
+
+    void changeBalance(long change) {
+        memory.cents += change;
+        voice.note(new Event.Balance(stage.self().name(), memory.cents));
+    }
+
+    private Letter write(Ref target) {
+        Purpose purpose = hand.chance(Habit.FAILURES, 6) ? Purpose.THROW : Purpose.CALL;
+        List<Ref> refs = hand.pickSome(hand.anyOf(List.of(0, 1, 1, 2)));
+        return new Letter(purpose, id("m"), shareOfFuel(), 0, refs, rightsToPass(target.isObject()));
+    }
+
+    private int shareOfFuel() {
+        fuel = Math.max(0, fuel - 1);
+        int share = hand.dice.nextInt(Math.min(fuel, 3) + 1);
+        fuel -= share;
+        return share;
+    }
+
+    private Ref call(Ref target, Letter letter) {
+        Ref result = voice.call(target, letter.write());
+        noteSent(letter, target, result);
+        return result;
+    }
+
+    private void noteSent(Letter letter, Ref target, @Nullable Ref result) {
+        voice.note(new Event.Sent(letter.id(), target, letter.write().refs(), result));
+        if (letter.purpose() == Purpose.THROW) {
+            voice.note(new Event.WillThrow(letter.id(), causeOf(letter.id())));
+        }
+    }
+
+    /** Keeps a result, waits for it, does both, or ignores it. */
+    private void dispose(Ref result) {
+        if (hand.chance(50)) {
+            hand.take(result);
+        }
+        if (hand.chance(Habit.WAITS, 40)) {
+            await(List.of(result), 1, NEVER);
+        }
+    }
+
+    /** What a call returns. */
+    Result answer() {
+        if (fuel > 0 && hand.chance(Habit.TAIL_CALLS, 40)) {
+            Ref target = hand.pick();
+            return new Result.Reference(call(target, write(target)));
+        }
+        boolean later = hand.chance(Habit.NEW_PROMISES, memory.open ? 50 : 10);
+        return later ? new Result.Reference(newPromise()) : anyValue();
+    }
+
+    private Result anyValue() {
+        if (hand.chance(Habit.REFERENCES_IN_DATA, 15) || hand.chance(3)) {
+            return anyData();
+        }
+        if (hand.chance(Habit.NEW_OBJECTS, 15)) {
+            return new Result.Reference(newObject());
+        }
+        return new Result.Reference(hand.chance(35) ? hand.pick() : hand.pickObject());
+    }
+
+    private Result.Data anyData() {
+        List<Ref> refs = new ArrayList<>();
+        if (hand.chance(Habit.REFERENCES_IN_DATA, 90)) {
+            refs.addAll(hand.pickSome(hand.dice.nextInt(1, 4)));
+            rightsToPass(false).forEach(right -> refs.add(right.resolver()));
+        }
+        return new Result.Data(id("d"), refs);
+    }
+
+    // Waits
+
+    private void join() {
+        List<Ref> promises = hand.pickSome(hand.dice.nextInt(4));
+        int needed = promises.isEmpty() ? 1 : hand.dice.nextInt(1, promises.size() + 1);
+        if (promises.isEmpty() && hand.chance(Habit.FAILURES, 15)) {
+            fuel--;
+            stage.await(new Letter(Purpose.THROW, id("w"), 0, hand.pickSome(1)).write(), promises, 1, hand.soon());
+        } else {
+            await(promises, needed, promises.isEmpty() || hand.chance(40) ? hand.soon() : NEVER);
+        }
+    }
+
+    private void await(List<Ref> promises, int needed, long deadlineMillis) {
+        List<Ref> refs = new ArrayList<>(hand.chance(85) ? promises : List.of());
+        int lookedAt = refs.size();
+        refs.addAll(hand.pickSome(hand.chance(25) ? 1 : 0));
+        Letter letter =
+                new Letter(Purpose.WAKE, id("w"), shareOfFuel(), lookedAt, refs, rightsToPass(deadlineMillis != NEVER));
+        long wait = save(letter, promises, needed, deadlineMillis);
+        if (wait != 0 && hand.chance(Habit.JOINS_AND_TIMERS, 50)) {
+            memory.waits.put(letter.id(), wait);
+        }
+    }
+
+    void startTimer(Letter letter, long deadlineMillis) {
+        save(letter, List.of(), 1, deadlineMillis);
+    }
+
+    private long save(Letter letter, List<Ref> promises, int needed, long deadlineMillis) {
+        promises.forEach(hand::look);
+        voice.note(new Event.Awaited(letter.id(), promises, needed, deadlineMillis));
+        return stage.await(letter.write(), promises, needed, deadlineMillis);
+    }
+
+    // New objects, new promises and their resolvers
+
+    private Ref newObject() {
+        Hand child = new Hand(stage.makeObject(), new Memory(memory.temperament, memory.sturdy));
+        voice.note(new Event.Created(child.stage.self()));
+        child.memory.anchors.add(hand.pickObject());
+        if (hand.chance(Habit.ROWS, 30)) {
+            new Shelf(child).put(hand.pickObject());
+        }
+        if (hand.chance(50)) {
+            child.memory.open = true;
+            child.take(hand.pick());
+            long lifeMillis = hand.dice.nextLong(memory.temperament.spanMillis() + 1);
+            new Moves(child, 0).startTimer(new Letter(Purpose.CLOSE, id("t"), 0, List.of()), hand.soon() + lifeMillis);
+        }
+        child.save();
+        return child.stage.self();
+    }
+
+    private Ref newPromise() {
+        Voice.Pair pair = voice.makePromise();
+        voice.note(new Event.Created(pair.promise()));
+        boolean races = memory.sturdy && hand.chance(Habit.RACING_RESOLVERS, 10);
+        memory.rights.add(
+                new Right(pair.resolver(), pair.promise(), races ? Right.Kind.MADE_FOR_RACING : Right.Kind.SOLE));
+        return pair.promise();
+    }
+
+    private List<Right> rightsToPass(boolean sureToArrive) {
+        Right right = memory.rights.isEmpty() ? null : hand.anyOf(memory.rights);
+        if (right != null && right.races() && hand.chance(40)) {
+            return List.of(right.as(Right.Kind.RACING));
+        }
+        if (right != null
+                && right.kind() == Right.Kind.SOLE
+                && sureToArrive
+                && hand.chance(Habit.PASSED_RESOLVERS, 25)) {
+            memory.rights.remove(right);
+            return List.of(right);
+        }
+        return List.of();
+    }
+
+    void useRights() {
+        while (!memory.rights.isEmpty()) {
+            use(memory.rights.removeFirst());
+        }
+    }
+
+    private void use(Right right) {
+        if (right.kind() == Right.Kind.SPENT) {
+            voice.resolve(right.resolver(), new Result.Data("too-late"));
+        } else if (right.races()) {
+            resolve(right, anyData());
+        } else if (!hand.chance(Habit.FAILURES, 5)) {
+            boolean rejects = hand.chance(Habit.FAILURES, 5);
+            resolve(right, rejects ? new Result.Failure(Result.Certainty.THREW, causeOf(id("r"))) : anyValue());
+            if (hand.chance(10)) {
+                memory.rights.add(right.as(Right.Kind.SPENT));
+            }
+        }
+    }
+
+    private void resolve(Right right, Result result) {
+        voice.note(new Event.Resolved(right.promise(), result));
+        voice.resolve(right.resolver(), result);
+    }
+}
