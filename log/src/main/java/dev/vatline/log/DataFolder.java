@@ -1,0 +1,103 @@
+package dev.vatline.log;
+
+import dev.vatline.log.store.RocksCheckpoints;
+import dev.vatline.platform.disk.RealDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+
+/** A node's folder on a real disk, locked against other processes and marked with whose it is. */
+public final class DataFolder implements AutoCloseable {
+    private static final String OWNER_FILE = "owner";
+
+    /** Closing any channel of a file drops the process's lock on it, so a second one must never be opened. */
+    private static final Set<Path> OPEN_HERE = Collections.synchronizedSet(new HashSet<>());
+
+    private final Path path;
+    private final FileChannel lock;
+    private final Storage storage;
+
+    private DataFolder(RealDisk disk, FileChannel lock) {
+        this.path = disk.path();
+        this.lock = lock;
+        this.storage = new Storage(disk, new RocksCheckpoints(path));
+    }
+
+    /**
+     * Locks the folder, and makes it if it is absent.
+     *
+     * @param cluster what tells this cluster from any other
+     * @throws IllegalStateException if another process has the folder, or it belongs to another cluster or node
+     */
+    public static DataFolder open(Path path, String cluster, String node) {
+        DataFolder folder = lock(path);
+        try {
+            folder.claim("node " + node + " of cluster " + cluster);
+            return folder;
+        } catch (RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+    }
+
+    public Storage storage() {
+        return storage;
+    }
+
+    /** Releases the lock. Close the replicas first. */
+    @Override
+    public void close() {
+        try {
+            lock.close();
+            OPEN_HERE.remove(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot unlock " + path, e);
+        }
+    }
+
+    private static DataFolder lock(Path given) {
+        try {
+            Path path = RealDisk.at(given).path().toRealPath();
+            FileChannel channel = FileChannel.open(
+                    checkUnused(path).resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (channel.tryLock() == null) {
+                channel.close();
+                throw inUse(path);
+            }
+            OPEN_HERE.add(path);
+            return new DataFolder(new RealDisk(path), channel);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot lock the data folder " + given + ": " + e, e);
+        }
+    }
+
+    private static Path checkUnused(Path path) {
+        if (OPEN_HERE.contains(path)) {
+            throw inUse(path);
+        }
+        return path;
+    }
+
+    private static IllegalStateException inUse(Path path) {
+        return new IllegalStateException("the data folder " + path + " is in use by another node");
+    }
+
+    /** A mark that is damaged is written anew, so that one bad sector does not keep the replicas from their repair. */
+    private void claim(String owner) {
+        byte[] mark = storage.load(OWNER_FILE);
+        if (mark == null) {
+            storage.save(OWNER_FILE, owner.getBytes(StandardCharsets.UTF_8));
+            return;
+        }
+        String found = new String(mark, StandardCharsets.UTF_8);
+        if (!found.equals(owner)) {
+            throw new IllegalStateException("the data folder " + path + " belongs to " + found + ", not to " + owner);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package dev.vatline.log;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.platform.Loop;
+import java.util.List;
+
+/**
+ * One member's copy of a group's log and rows. It belongs to one loop, and every method must be called there. Members
+ * and groups are numbers that are not negative.
+ */
+public interface Replica {
+    int NOBODY = -1;
+
+    /**
+     * Who a replica is.
+     *
+     * @param founders the group's first members, the same on every replica for ever. The first wins the first election.
+     *     A replica that is not among them starts empty and waits to be added.
+     * @param seed must differ at each start
+     */
+    record Identity(int group, int self, List<Integer> founders, long seed) {}
+
+    /** Carries packets to the same group's replica on another member. It may lose, repeat or reorder them. */
+    interface Transport {
+        void send(int member, byte[] packet);
+    }
+
+    /** Is called on the loop, and never from within a call to {@link Leadership} or its rows. */
+    interface Listener {
+        void lead(Leadership leadership);
+
+        /** The last {@link Leadership} has ended, and its rows must not be used again. */
+        void deposed();
+
+        /** Who this replica believes leads: a member, itself included, or {@link #NOBODY}. */
+        void leaderChanged(int leader, int term);
+    }
+
+    /** Returns at once, and reads the disk away from the loop. */
+    @SuppressWarnings("DoNotCallSuggester")
+    static Replica open(
+            Identity identity, Loop loop, Storage storage, Transport transport, Listener listener, LogTuning tuning) {
+        throw new UnsupportedOperationException("" + identity + loop + storage + transport + listener + tuning);
+    }
+
+    /**
+     * Takes a packet from a peer.
+     *
+     * @throws MalformedException and nothing has changed
+     */
+    void receive(int member, byte[] packet);
+
+    /** Says that a member's connection was closed or refused. If that member led, an election starts sooner. */
+    void connectionLost(int member);
+
+    int leader();
+
+    int term();
+
+    ReplicaStatus status();
+
+    /**
+     * States which members should vote. Whenever this replica leads it works toward that, one safe step at a time: it
+     * adds a learner, lets it catch up, promotes it and removes the others. A replica at the gate also asks these.
+     */
+    void setMembers(List<Integer> members);
+
+    /** Whenever this replica leads, it hands over to this member once that has kept up for a while. */
+    void setPreferredLeader(int member);
+
+    /**
+     * Prepares to stop: hands leadership to the follower that is furthest ahead, and seeks it no more. Runs {@code
+     * then} once it does not lead, or at once if nobody can take over, or after a second.
+     */
+    void handOver(Runnable then);
+
+    /**
+     * Stops waiting at the gate, and goes on with what the members that answer still have. <b>Commits are lost</b> if
+     * they were only on the members that do not answer and on a disk that has lost them.
+     *
+     * @return whether there was anything to override
+     */
+    boolean overrideGate();
+
+    /** Ends any leadership, and runs {@code then} once the files are closed. */
+    void close(Runnable then);
+
+    /** Closes, and deletes the replica's files. Only for a replica that is no longer a member. */
+    void destroy(Runnable then);
+}

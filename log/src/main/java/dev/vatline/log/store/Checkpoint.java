@@ -1,0 +1,42 @@
+package dev.vatline.log.store;
+
+import dev.vatline.kernel.store.Rows.Row;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ordered rows on disk. One thread may read while another writes. Any method throws {@link DamageException} if it meets
+ * damage, and {@link UncheckedIOException} if the disk fails.
+ */
+public interface Checkpoint extends AutoCloseable {
+    /** A key's new value, or null if it is deleted. */
+    interface Change {
+        byte[] key();
+
+        byte @Nullable [] value();
+    }
+
+    /** Rows as they were when the cursor was made. It must be closed before its checkpoint is. */
+    interface Cursor extends AutoCloseable {
+        @Nullable
+        Row next();
+
+        @Override
+        void close();
+    }
+
+    byte @Nullable [] get(byte[] key);
+
+    /** The rows with {@code from <= key < to}. */
+    Cursor scan(byte[] from, byte[] to, boolean descending);
+
+    /** Every row in ascending order, read so as not to displace cached rows. */
+    Cursor scanAll();
+
+    /** Makes all of the changes durable, or none. Their keys are distinct and ascending. */
+    void write(List<? extends Change> changes);
+
+    @Override
+    void close();
+}

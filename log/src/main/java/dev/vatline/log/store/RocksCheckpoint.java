@@ -1,0 +1,210 @@
+package dev.vatline.log.store;
+
+import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.platform.disk.RealDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.Status;
+
+/**
+ * One RocksDB database. Each write is sorted already, so it is built as table files and ingested in one step: there is
+ * no write-ahead log, and the memory table stays empty.
+ */
+final class RocksCheckpoint implements Checkpoint {
+    private static final String DRAFT_PREFIX = "draft-";
+
+    /** A space with this much to write gets a file of its own, which seldom overlaps others if it is a queue. */
+    private static final long OWN_FILE_BYTES = 2 << 20;
+
+    private final RealDisk folder;
+    private final Options options;
+    private final RocksDB database;
+    private long deletions;
+
+    private RocksCheckpoint(RealDisk folder, Options options, RocksDB database) {
+        this.folder = folder;
+        this.options = options;
+        this.database = database;
+    }
+
+    static RocksCheckpoint open(RealDisk folder, Options shared) {
+        List<String> names = folder.list();
+        names.stream().filter(name -> name.startsWith(DRAFT_PREFIX)).forEach(folder::delete);
+        boolean hasTables = names.stream().anyMatch(name -> name.matches("[0-9]+\\.sst"));
+        if (!hasTables) {
+            names.forEach(folder::delete);
+        }
+        try (Options options = new Options(shared).setCreateIfMissing(!hasTables)) {
+            return new RocksCheckpoint(
+                    folder, shared, RocksDB.open(options, folder.path().toString()));
+        } catch (RocksDBException e) {
+            throw translate(folder, e);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        try {
+            return database.get(key);
+        } catch (RocksDBException e) {
+            throw translate(folder, e);
+        }
+    }
+
+    @Override
+    public Cursor scan(byte[] from, byte[] to, boolean descending) {
+        Slice lower = new Slice(from);
+        Slice upper = new Slice(to);
+        ReadOptions reading = new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
+        return new RocksCursor(reading, List.of(lower, upper), descending);
+    }
+
+    @Override
+    public Cursor scanAll() {
+        return new RocksCursor(new ReadOptions().setFillCache(false), List.of(), false);
+    }
+
+    @Override
+    public void write(List<? extends Change> changes) {
+        try (IngestExternalFileOptions ingesting = new IngestExternalFileOptions().setMoveFiles(true)) {
+            List<String> files = new ArrayList<>();
+            for (List<? extends Change> run : cutIntoFiles(changes)) {
+                String file = folder.path().resolve(DRAFT_PREFIX + files.size()).toString();
+                writeTable(file, run);
+                files.add(file);
+            }
+            database.ingestExternalFile(files, ingesting);
+            reclaim();
+        } catch (RocksDBException e) {
+            throw translate(folder, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        database.close();
+    }
+
+    private static List<List<? extends Change>> cutIntoFiles(List<? extends Change> changes) {
+        List<List<? extends Change>> files = new ArrayList<>();
+        int fileStart = 0;
+        for (int start = 0, end = 0; start < changes.size(); start = end) {
+            long bytes = 0;
+            for (; end < changes.size() && space(changes.get(end)) == space(changes.get(start)); end++) {
+                byte[] value = changes.get(end).value();
+                bytes += value == null ? 0 : value.length;
+            }
+            if (bytes >= OWN_FILE_BYTES) {
+                files.add(changes.subList(fileStart, start));
+                files.add(changes.subList(start, end));
+                fileStart = end;
+            }
+        }
+        files.add(changes.subList(fileStart, changes.size()));
+        files.removeIf(List::isEmpty);
+        return files;
+    }
+
+    private static int space(Change change) {
+        return change.key().length == 0 ? -1 : change.key()[0] & 0xFF;
+    }
+
+    private void writeTable(String file, List<? extends Change> changes) throws RocksDBException {
+        try (EnvOptions environment = new EnvOptions();
+                SstFileWriter table = new SstFileWriter(environment, options)) {
+            table.open(file);
+            for (Change change : changes) {
+                byte[] value = change.value();
+                if (value == null) {
+                    table.delete(change.key());
+                    deletions++;
+                } else {
+                    table.put(change.key(), value);
+                }
+            }
+            table.finish();
+        }
+    }
+
+    /** Deletions are small, so by themselves they would seldom bring on the compaction that frees their rows. */
+    private void reclaim() throws RocksDBException {
+        if (deletions > 0 && deletions * 2 > database.getLongProperty("rocksdb.estimate-num-keys")) {
+            deletions = 0;
+            database.suggestCompactRange();
+        }
+    }
+
+    private static RuntimeException translate(RealDisk folder, RocksDBException e) {
+        Status status = e.getStatus();
+        String message = "the checkpoint in " + folder + " failed: " + e.getMessage();
+        boolean isMissingFile = message.contains("No such file or directory");
+        return status != null && status.getCode() == Status.Code.IOError && !isMissingFile
+                ? new UncheckedIOException(message, new IOException(e))
+                : new DamageException(message, e);
+    }
+
+    private final class RocksCursor implements Cursor {
+        private final ReadOptions reading;
+        private final List<Slice> bounds;
+        private final RocksIterator iterator;
+        private final boolean descending;
+        private boolean started;
+        private boolean ended;
+
+        RocksCursor(ReadOptions reading, List<Slice> bounds, boolean descending) {
+            this.reading = reading;
+            this.bounds = bounds;
+            this.descending = descending;
+            this.iterator = database.newIterator(reading);
+        }
+
+        @Override
+        public @Nullable Row next() {
+            if (!ended) {
+                advance();
+                if (iterator.isValid()) {
+                    return new Row(iterator.key(), iterator.value());
+                }
+                ended = true;
+            }
+            try {
+                iterator.status();
+                return null;
+            } catch (RocksDBException e) {
+                throw translate(folder, e);
+            }
+        }
+
+        private void advance() {
+            if (started && descending) {
+                iterator.prev();
+            } else if (started) {
+                iterator.next();
+            } else if (descending) {
+                iterator.seekToLast();
+            } else {
+                iterator.seekToFirst();
+            }
+            started = true;
+        }
+
+        @Override
+        public void close() {
+            iterator.close();
+            reading.close();
+            bounds.forEach(Slice::close);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package dev.vatline.platform.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A folder of the file system. */
+public record RealDisk(Path path) implements Disk {
+    /** The JDK copies each transfer into a native buffer of its size, and the thread keeps that buffer. */
+    private static final int TRANSFER_BYTES = 256 << 10;
+
+    private interface Call<T> {
+        T call() throws IOException;
+    }
+
+    private interface Action {
+        void run() throws IOException;
+    }
+
+    /** Opens a folder, and makes it durably if it is absent. */
+    public static RealDisk at(Path path) {
+        Path absolute = path.toAbsolutePath().normalize();
+        Path parent = absolute.getParent();
+        if (parent != null && !Files.isDirectory(absolute)) {
+            RealDisk above = at(parent);
+            run(absolute, "make", () -> Files.createDirectories(absolute));
+            above.sync();
+        }
+        return new RealDisk(absolute);
+    }
+
+    @Override
+    public RealDisk folder(String name) {
+        return at(path.resolve(name));
+    }
+
+    @Override
+    public File open(String name) {
+        Path file = path.resolve(name);
+        Set<StandardOpenOption> options =
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        return new RealFile(file, call(file, "open", () -> FileChannel.open(file, options)));
+    }
+
+    @Override
+    public List<String> list() {
+        return call(path, "list", () -> {
+            try (Stream<Path> children = Files.list(path)) {
+                return children.map(child -> child.getFileName().toString())
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        Path source = path.resolve(from);
+        run(source, "rename", () -> Files.move(source, path.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    }
+
+    @Override
+    public void delete(String name) {
+        Path target = path.resolve(name);
+        if (Files.isDirectory(target)) {
+            RealDisk folder = new RealDisk(target);
+            folder.list().forEach(folder::delete);
+        }
+        run(target, "delete", () -> Files.deleteIfExists(target));
+    }
+
+    @Override
+    public void sync() {
+        run(path, "sync", () -> {
+            try (FileChannel folder = FileChannel.open(path)) {
+                folder.force(true);
+            }
+        });
+    }
+
+    @Override
+    public String toString() {
+        return path.toString();
+    }
+
+    private static <T> T call(Path path, String verb, Call<T> call) {
+        try {
+            return call.call();
+        } catch (IOException e) {
+            throw failure(path, verb, e);
+        }
+    }
+
+    private static void run(Path path, String verb, Action action) {
+        try {
+            action.run();
+        } catch (IOException e) {
+            throw failure(path, verb, e);
+        }
+    }
+
+    private static UncheckedIOException failure(Path path, String verb, IOException cause) {
+        return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
+    }
+
+    private record RealFile(Path path, FileChannel channel) implements File {
+        @Override
+        public long size() {
+            return call(path, "measure", channel::size);
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            return call(path, "read", () -> {
+                byte[] bytes = new byte[length];
+                for (int done = 0; done < length; ) {
+                    int count = channel.read(slice(bytes, done, length), offset + done);
+                    if (count < 0) {
+                        return Arrays.copyOf(bytes, done);
+                    }
+                    done += count;
+                }
+                return bytes;
+            });
+        }
+
+        @Override
+        public void write(long offset, byte[] bytes, int length) {
+            run(path, "write", () -> {
+                for (int done = 0; done < length; ) {
+                    done += channel.write(slice(bytes, done, length), offset + done);
+                }
+            });
+        }
+
+        @Override
+        public void truncate(long size) {
+            run(path, "truncate", () -> channel.truncate(size));
+        }
+
+        @Override
+        public void sync() {
+            run(path, "sync", () -> channel.force(false));
+        }
+
+        @Override
+        public void close() {
+            run(path, "close", channel::close);
+        }
+
+        private static ByteBuffer slice(byte[] bytes, int from, int to) {
+            return ByteBuffer.wrap(bytes, from, Math.min(TRANSFER_BYTES, to - from));
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package dev.vatline.simulator.machine;
+
+import dev.vatline.log.store.Checkpoint;
+import dev.vatline.platform.disk.Disk;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated folder as a program uses it, with its disk's faults. */
+final class Mount implements Disk {
+
+    private final SimulatedDisk disk;
+    private final SimulatedFolder folder;
+    private final String path;
+
+    Mount(SimulatedDisk disk, SimulatedFolder folder, String path) {
+        this.disk = disk;
+        this.folder = folder;
+        this.path = path;
+    }
+
+    @Override
+    public Disk folder(String name) {
+        return new Mount(disk, (SimulatedFolder) findOrMakeDurably(name, SimulatedFolder::new), path + "/" + name);
+    }
+
+    @Override
+    public File open(String name) {
+        Inode found = folder.get(name);
+        return new OpenFile((SimulatedFile) (found != null ? found : make(name, new SimulatedFile())));
+    }
+
+    Checkpoint checkpoint() {
+        SimulatedRows rows = (SimulatedRows) findOrMakeDurably("rows", SimulatedRows::new);
+        rows.reopen();
+        return new OpenCheckpoint(rows);
+    }
+
+    @Override
+    public List<String> list() {
+        return folder.names();
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        disk.beforeWrite();
+        Inode inode = Objects.requireNonNull(folder.get(from), from);
+        folder.change(names -> {
+            names.remove(from);
+            names.put(to, inode);
+        });
+    }
+
+    @Override
+    public void delete(String name) {
+        disk.beforeWrite();
+        folder.change(names -> names.remove(name));
+    }
+
+    @Override
+    public void sync() {
+        disk.beforeSync(() -> {});
+        folder.sync();
+    }
+
+    @Override
+    public String toString() {
+        return path;
+    }
+
+    private Inode findOrMakeDurably(String name, Supplier<Inode> maker) {
+        Inode inode = folder.get(name);
+        if (inode == null) {
+            inode = make(name, maker.get());
+            sync();
+        }
+        return inode;
+    }
+
+    private Inode make(String name, Inode inode) {
+        disk.beforeWrite();
+        disk.needRoom(() -> {});
+        folder.change(names -> names.put(name, inode));
+        return inode;
+    }
+
+    private final class OpenFile implements File {
+        private @Nullable SimulatedFile file;
+
+        OpenFile(SimulatedFile file) {
+            this.file = file;
+        }
+
+        @Override
+        public long size() {
+            return file().size();
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            return file().read(Math.toIntExact(offset), length);
+        }
+
+        @Override
+        public void write(long offset, byte[] bytes, int length) {
+            disk.beforeWrite();
+            int start = Math.toIntExact(offset);
+            if (length > 0 && start + length > size()) {
+                disk.needRoom(() -> file().write(start, bytes, disk.random().nextInt(length)));
+            }
+            file().write(start, bytes, length);
+        }
+
+        @Override
+        public void truncate(long size) {
+            disk.beforeWrite();
+            file().truncate(Math.toIntExact(size));
+        }
+
+        @Override
+        public void sync() {
+            disk.beforeSync(() -> file().failSync(disk.random()));
+            file().sync();
+        }
+
+        @Override
+        public void close() {
+            file = null;
+        }
+
+        private SimulatedFile file() {
+            return Objects.requireNonNull(file, "the file is closed");
+        }
+    }
+
+    private final class OpenCheckpoint implements Checkpoint {
+        private @Nullable SimulatedRows rows;
+
+        OpenCheckpoint(SimulatedRows rows) {
+            this.rows = rows;
+        }
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return rows().get(key);
+        }
+
+        @Override
+        public Cursor scan(byte[] from, byte[] to, boolean descending) {
+            return rows().cursor(all -> {
+                NavigableMap<byte[], byte[]> range = all.subMap(from, true, to, false);
+                return descending ? range.descendingMap() : range;
+            });
+        }
+
+        @Override
+        public Cursor scanAll() {
+            return rows().cursor(UnaryOperator.identity());
+        }
+
+        @Override
+        public void write(List<? extends Change> changes) {
+            disk.needRoom(() -> {});
+            disk.beforeSync(() -> {});
+            rows().write(changes);
+            // RocksDB syncs once more after the rows are in, and that can fail too.
+            disk.beforeSync(() -> {});
+        }
+
+        @Override
+        public void close() {
+            if (rows().hasReaders()) {
+                throw new AssertionError("a checkpoint was closed before its cursors, which crashes RocksDB");
+            }
+            rows = null;
+        }
+
+        private SimulatedRows rows() {
+            return Objects.requireNonNull(rows, "the checkpoint is closed");
+        }
+    }
+}

@@ -1,0 +1,155 @@
+package dev.vatline.simulator.machine;
+
+import dev.vatline.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a program, from its start until it is killed. Its loops pause and die together. */
+public final class SimulatedProcess {
+    /** Unwinds a task whose process died in the middle of it. */
+    static final class Death extends Error {
+        Death() {
+            super("the process was killed", null, false, false);
+        }
+    }
+
+    private final Timeline timeline;
+    private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
+    private LongSupplier workNanos = () -> 0;
+    private long wallOffsetMillis;
+    private boolean paused;
+    private boolean dead;
+
+    /** @param wallOffsetMillis what its wall clock reads at the timeline's zero */
+    public SimulatedProcess(Timeline timeline, long wallOffsetMillis) {
+        this.timeline = timeline;
+        this.wallOffsetMillis = wallOffsetMillis;
+    }
+
+    /** Makes work that is offloaded take as long as a sync on this disk. It takes no time otherwise. */
+    public SimulatedProcess using(SimulatedDisk disk) {
+        workNanos = disk::drawSyncNanos;
+        return this;
+    }
+
+    public Loop newLoop() {
+        return new SimulatedLoop();
+    }
+
+    /** Tasks that fall due wait, in order, until {@link #resume}. The clocks go on. */
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        paused = false;
+        timeline.after(0, this::runWaiting);
+    }
+
+    /** Nothing of this process ever runs again. */
+    public void kill() {
+        dead = true;
+        waiting.clear();
+    }
+
+    public boolean isPaused() {
+        return paused;
+    }
+
+    public boolean isDead() {
+        return dead;
+    }
+
+    public void jumpWall(long millis) {
+        wallOffsetMillis += millis;
+    }
+
+    /** Runs code of this process now, from outside its loops, and returns quietly if it is killed part way. */
+    public void run(Runnable task) {
+        try {
+            task.run();
+        } catch (Death death) {
+            kill();
+        }
+    }
+
+    private void after(long delayNanos, Runnable task) {
+        timeline.after(delayNanos, () -> {
+            if (!dead) {
+                waiting.add(task);
+                runWaiting();
+            }
+        });
+    }
+
+    private void runWaiting() {
+        while (!paused && !waiting.isEmpty()) {
+            run(waiting.remove());
+        }
+    }
+
+    private static final class Scheduled implements Loop.Timer, Runnable {
+        private @Nullable Runnable task;
+
+        Scheduled(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void cancel() {
+            task = null;
+        }
+
+        @Override
+        public void run() {
+            if (task != null) {
+                task.run();
+            }
+        }
+    }
+
+    private final class SimulatedLoop implements Loop {
+        @Override
+        public void execute(Runnable task) {
+            after(0, task);
+        }
+
+        @Override
+        public Timer schedule(long delayNanos, Runnable task) {
+            Scheduled scheduled = new Scheduled(task);
+            after(delayNanos, scheduled);
+            return scheduled;
+        }
+
+        /** The work happens halfway through its time, so that a crash can come before it or after it. */
+        @Override
+        public void offload(Runnable work, Consumer<@Nullable RuntimeException> then) {
+            long nanos = workNanos.getAsLong();
+            after(nanos / 2, () -> {
+                RuntimeException failure = attempt(work);
+                after(nanos - nanos / 2, () -> then.accept(failure));
+            });
+        }
+
+        @Override
+        public long steadyNanos() {
+            return timeline.nowNanos();
+        }
+
+        @Override
+        public long wallMillis() {
+            return wallOffsetMillis + timeline.nowNanos() / 1_000_000;
+        }
+
+        private static @Nullable RuntimeException attempt(Runnable work) {
+            try {
+                work.run();
+                return null;
+            } catch (RuntimeException e) {
+                return e;
+            }
+        }
+    }
+}
