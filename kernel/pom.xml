@@ -9,4 +9,12 @@
   </parent>
   <artifactId>vatline-kernel</artifactId>
   <description>The ordering protocol, as a state machine with no I/O.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.vatline</groupId>
+      <artifactId>vatline-oracle</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

@@ -41,7 +41,7 @@ final class Facts {
     final Map<Ref, Resolution> resolutions = new HashMap<>();
     final Map<String, String> throwers = new HashMap<>();
     final Set<String> endedVats = new HashSet<>();
-    private final Map<Ref, String> owners = new HashMap<>();
+    final Map<Ref, String> makers = new HashMap<>();
 
     Facts(List<Step> history, Consumer<Violation> violations) {
         this.history = history;
@@ -64,7 +64,7 @@ final class Facts {
                     case Event.Told told -> tellings.add(new At<>(told, step, rank));
                     case Event.WillThrow(String message, String cause) -> throwers.put(message, cause);
                     case Event.Created(Ref object) ->
-                        owners.put(object, history.get(step).vat());
+                        makers.put(object, history.get(step).vat());
                     case Event.Ended(String vat) -> endedVats.add(vat);
                     default -> {}
                 }
@@ -116,7 +116,7 @@ final class Facts {
     }
 
     boolean mayHaveEnded(Ref object) {
-        return endedVats.contains(owners.get(object));
+        return endedVats.contains(makers.get(object));
     }
 
     Step stepOf(At<?> at) {

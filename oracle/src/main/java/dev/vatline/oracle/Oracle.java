@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Judges a finished run by what its programs did and saw. It knows nothing of kernels, fences or paths.
@@ -26,6 +27,19 @@ public final class Oracle {
         Waits.check(facts, violations::add);
         checkBooks(history, violations);
         return violations;
+    }
+
+    /**
+     * How much is still open in a history that has paused: the promises that lead to one with no resolution yet, and the
+     * messages that wait on them. Tables may grow with this number, and with nothing else.
+     */
+    public static long openPromises(List<Step> history) {
+        Facts facts = new Facts(history, _ -> {});
+        Stream<Ref> targets = facts.sends.values().stream().map(at -> at.event().target());
+        return Stream.of(facts.callsByResult.keySet().stream(), facts.makers.keySet().stream(), targets)
+                .flatMap(refs -> refs)
+                .filter(ref -> facts.follow(ref).end() == null)
+                .count();
     }
 
     private static void checkBooks(List<Step> history, List<Violation> violations) {

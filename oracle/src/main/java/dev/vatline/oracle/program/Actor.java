@@ -60,6 +60,14 @@ public final class Actor {
         return new Letter(Purpose.CALL, id, 2, 0, List.of(), List.of()).write();
     }
 
+    /** What a client records for a call that it has seen and will never answer. */
+    public static List<Event> glimpse(Ref object, Result.Data message) {
+        Letter letter = Letter.read(message);
+        return letter.purpose() == Purpose.THROW
+                ? List.of()
+                : List.of(new Event.Delivered(letter.id(), object, message.refs(), List.of()));
+    }
+
     /** Runs one turn, and returns its result. */
     public static Result run(Stage stage, Result.Data message) {
         Actor actor = new Actor(stage, Letter.read(message));

@@ -1,8 +1,11 @@
 package dev.vatline.oracle.program;
 
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How all the programs of one run behave. Runs differ widely on purpose: a bug that needs two habits to meet shows
@@ -55,6 +58,14 @@ public record Temperament(long seed, int ticks, int paceMillis, int heatPercent,
         fewer.addAll(habits);
         fewer.remove(habit);
         return new Temperament(seed, ticks, paceMillis, heatPercent, forgetPercent, fewer);
+    }
+
+    /** Those with fewer ticks, or one habit less. */
+    public List<Temperament> milder() {
+        return Stream.concat(
+                        IntStream.range(1, ticks).mapToObj(this::withTicks),
+                        habits.stream().map(this::without))
+                .toList();
     }
 
     public Temperament withTicks(int newTicks) {

@@ -33,6 +33,10 @@ public final class Troupe {
         members.put(object, new Member(object, state));
     }
 
+    public boolean has(Ref object) {
+        return members.containsKey(object);
+    }
+
     /** Returns false if there was no such object. */
     public boolean remove(Ref object) {
         return members.remove(object) != null;
@@ -76,9 +80,9 @@ public final class Troupe {
         return !waits.isEmpty();
     }
 
-    /** Every reference that the actors keep, directly or inside what their promises have settled to. */
-    public Set<Ref> kept() {
-        Deque<Ref> next = new ArrayDeque<>();
+    /** The references that the actors keep, some others, and all that is inside what these have settled to. */
+    public Set<Ref> kept(Set<Ref> others) {
+        Deque<Ref> next = new ArrayDeque<>(others);
         for (Member member : members.values()) {
             next.addAll(member.state.refs());
             member.rows.values().forEach(row -> next.addAll(row.refs()));

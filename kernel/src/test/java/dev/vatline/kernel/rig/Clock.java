@@ -1,0 +1,67 @@
+package dev.vatline.kernel.rig;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+
+/** Simulated time, and what is due in it. */
+public final class Clock {
+    private static final int MOST_EVENTS = 2_000_000;
+
+    private record Due(long millis, long order, Runnable action) {}
+
+    private final PriorityQueue<Due> queue =
+            new PriorityQueue<>(Comparator.comparingLong(Due::millis).thenComparingLong(Due::order));
+    private long steadyMillis;
+    private long wallMillis = 1000;
+    private boolean wallStopped;
+    private long scheduled;
+
+    public long steadyMillis() {
+        return steadyMillis;
+    }
+
+    public long wallMillis() {
+        return wallMillis;
+    }
+
+    /** While the wall clock stands still no timer fires, but links go on acknowledging and resending. */
+    void stopWall(boolean stopped) {
+        wallStopped = stopped;
+    }
+
+    public void after(long millis, Runnable action) {
+        if (++scheduled > MOST_EVENTS) {
+            throw new AssertionError("the run never comes to rest");
+        }
+        queue.add(new Due(steadyMillis + millis, scheduled, action));
+    }
+
+    public void runUntil(String what, BooleanSupplier done) {
+        while (!done.getAsBoolean()) {
+            if (queue.isEmpty()) {
+                throw new AssertionError("everything came to rest before " + what);
+            }
+            runOne();
+        }
+    }
+
+    public void runFor(long millis) {
+        long end = steadyMillis + millis;
+        after(millis, () -> {});
+        while (!queue.isEmpty() && queue.element().millis <= end) {
+            runOne();
+        }
+    }
+
+    public void runToRest() {
+        runUntil("rest", queue::isEmpty);
+    }
+
+    private void runOne() {
+        Due due = queue.remove();
+        wallMillis += wallStopped ? 0 : due.millis - steadyMillis;
+        steadyMillis = due.millis;
+        due.action.run();
+    }
+}

@@ -1,0 +1,200 @@
+package dev.vatline.kernel.rig;
+
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Output;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.session.Principal;
+import dev.vatline.kernel.turn.Programs;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** One kernel and the least driver that it needs: rows, commits that take time, and crashes. */
+public final class Machine {
+    /** A client's end of a connection. */
+    interface Peer {
+        void receive(byte[] packet);
+
+        void closed();
+    }
+
+    public final int id;
+    public final MemoryRows rows = new MemoryRows();
+    private final Rig rig;
+    private final Settings settings;
+    private final Programs programs;
+    private final Map<Long, Peer> connections = new LinkedHashMap<>();
+    private List<Runnable> onCommit = new ArrayList<>();
+    private Kernel kernel;
+    private int life;
+    private long wakeAtMillis = Long.MAX_VALUE;
+    private long lastCommitMillis;
+    private long connectionCount;
+    private long commits;
+
+    Machine(Rig rig, int id, Settings settings, Rig.Cast cast) {
+        this.rig = rig;
+        this.id = id;
+        this.settings = settings;
+        programs = cast.programsFor(this);
+        open();
+    }
+
+    private void open() {
+        kernel = Kernel.open(id, rows, programs, settings);
+        use(_ -> {});
+    }
+
+    public boolean isUp() {
+        return kernel != null;
+    }
+
+    public Kernel kernel() {
+        return kernel;
+    }
+
+    public long commits() {
+        return commits;
+    }
+
+    /** Does something to the kernel, if it is up, and lets it work afterwards. */
+    public void use(Consumer<Kernel> action) {
+        if (isUp()) {
+            kernel.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
+            action.accept(kernel);
+            wakeAfter(0);
+        }
+    }
+
+    /** Runs once the current turn has committed, and never if it is lost. */
+    public void onCommit(Runnable action) {
+        onCommit.add(action);
+    }
+
+    /** Loses everything that has not committed. */
+    public void crash(long downMillis) {
+        if (!isUp()) {
+            return;
+        }
+        checkAnomalies();
+        kernel = null;
+        life++;
+        wakeAtMillis = Long.MAX_VALUE;
+        onCommit.clear();
+        rows.loseUncommitted();
+        List.copyOf(connections.keySet()).forEach(this::disconnect);
+        rig.clock.after(downMillis, () -> {
+            open();
+            if (rig.dice.nextBoolean()) {
+                rig.machines.forEach(other -> other.use(peer -> {
+                    if (other != this) {
+                        peer.routeChanged(id);
+                    }
+                }));
+            }
+        });
+    }
+
+    long connect(Peer peer, Principal principal) {
+        long connection = ++connectionCount;
+        connections.put(connection, peer);
+        use(up -> up.clientConnected(connection, principal));
+        return connection;
+    }
+
+    void receiveFromClient(long connection, byte[] packet) {
+        if (connections.containsKey(connection)) {
+            use(up -> up.receiveFromClient(connection, packet));
+        }
+    }
+
+    void disconnect(long connection) {
+        Peer peer = connections.remove(connection);
+        if (peer != null) {
+            use(up -> up.clientDisconnected(connection));
+            peer.closed();
+        }
+    }
+
+    private void wakeAfter(long millis) {
+        long atMillis = rig.clock.steadyMillis() + millis;
+        if (atMillis < wakeAtMillis) {
+            wakeAtMillis = atMillis;
+            rig.clock.after(millis, () -> {
+                if (wakeAtMillis == atMillis) {
+                    wakeAtMillis = Long.MAX_VALUE;
+                    step();
+                }
+            });
+        }
+    }
+
+    private void step() {
+        kernel.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
+        boolean small = rig.has(Weather.SMALL_BUDGETS);
+        boolean more = kernel.work(small ? rig.dice.nextInt(1, 5) : 1000);
+        if (kernel.shouldSeal()) {
+            seal();
+        }
+        long dueMillis = more ? (small ? rig.dice.nextInt(3) : 0) : kernel.millisUntilDue();
+        if (dueMillis != Long.MAX_VALUE) {
+            wakeAfter(dueMillis);
+        }
+    }
+
+    private void seal() {
+        List<Output> outputs = kernel.seal();
+        if (rig.dice.nextInt(50) == 0) {
+            compareWithRecovered();
+        }
+        List<Runnable> actions = onCommit;
+        onCommit = new ArrayList<>();
+        long writes = rows.writes();
+        int sealedIn = life;
+        long delayMillis = rig.has(Weather.SLOW_COMMITS) ? rig.dice.nextInt(30) : 0;
+        lastCommitMillis = Math.max(lastCommitMillis, rig.clock.steadyMillis() + delayMillis);
+        rig.clock.after(lastCommitMillis - rig.clock.steadyMillis(), () -> {
+            if (life == sealedIn) {
+                commits++;
+                rows.commit(writes);
+                actions.forEach(Runnable::run);
+                if (rig.crashesNow()) {
+                    crash(rig.dice.nextInt(200));
+                } else {
+                    outputs.forEach(this::release);
+                }
+            }
+        });
+    }
+
+    private void release(Output output) {
+        switch (output) {
+            case Output.ForKernel(int peer, byte[] packet) -> rig.network.send(id, peer, packet);
+            case Output.ForClient(long connection, byte[] packet) -> {
+                if (connections.containsKey(connection)) {
+                    connections.get(connection).receive(packet);
+                }
+            }
+        }
+    }
+
+    /** A kernel that opens the rows as they are at a seal must have the same tables as the one that wrote them. */
+    private void compareWithRecovered() {
+        checkAnomalies();
+        Kernel recovered = Kernel.open(id, rows.copy(), programs, settings);
+        recovered.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
+        Census census = recovered.census();
+        if (!census.equals(kernel.census()) || !recovered.failures().equals(kernel.failures())) {
+            throw new AssertionError("kernel " + id + " has " + kernel.census() + " but recovers " + census);
+        }
+    }
+
+    void checkAnomalies() {
+        if (isUp() && kernel.census().anomalies() != 0) {
+            throw new AssertionError("kernel " + id + " met a frame that named something that does not exist");
+        }
+    }
+}

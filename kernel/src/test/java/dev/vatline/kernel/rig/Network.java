@@ -1,0 +1,44 @@
+package dev.vatline.kernel.rig;
+
+/** Carries packets between kernels: in a fixed time, or as badly as the weather allows. */
+public final class Network {
+    public static final long DELAY_MILLIS = 40;
+
+    private final Rig rig;
+    private final long[][] delayMillis;
+    private final long[][] clearAtMillis;
+    private long packets;
+
+    Network(Rig rig, int kernels) {
+        this.rig = rig;
+        delayMillis = new long[kernels][kernels];
+        clearAtMillis = new long[kernels][kernels];
+        for (long[] row : delayMillis) {
+            for (int to = 0; to < kernels; to++) {
+                row[to] = rig.has(Weather.UNEVEN_LINKS) ? (long) Math.pow(10, rig.dice.nextDouble(2.7)) : DELAY_MILLIS;
+            }
+        }
+    }
+
+    public long packets() {
+        return packets;
+    }
+
+    /** Holds what one kernel sends to another. */
+    public void freeze(int from, int to, long millis) {
+        clearAtMillis[from][to] = Math.max(clearAtMillis[from][to], rig.clock.steadyMillis() + millis);
+    }
+
+    void send(int from, int to, byte[] packet) {
+        packets++;
+        if (rig.strikes(Weather.LOSS, 10)) {
+            return;
+        }
+        long waitMillis = Math.max(0, clearAtMillis[from][to] - rig.clock.steadyMillis()) + delayMillis[from][to];
+        Runnable arrive = () -> rig.machines.get(to).use(kernel -> kernel.receive(from, packet));
+        rig.clock.after(waitMillis + (rig.strikes(Weather.REORDERING, 20) ? rig.dice.nextInt(100) : 0), arrive);
+        if (rig.strikes(Weather.DUPLICATES, 15)) {
+            rig.clock.after(waitMillis + rig.dice.nextInt(1000), arrive);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.vatline.kernel.rig;
+
+import dev.vatline.oracle.program.Temperament;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Everything that decides one random run. */
+public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> weather, Temperament temperament) {
+    public static Plan of(long seed) {
+        SplittableRandom dice = new SplittableRandom(~seed);
+        int kernels = dice.nextInt(12) == 0 ? 1 : dice.nextInt(2, 7);
+        Set<Weather> weather = EnumSet.allOf(Weather.class);
+        weather.removeIf(kind -> dice.nextInt(100) >= (kind == Weather.UNEVEN_LINKS ? 85 : 40));
+        return new Plan(
+                seed, kernels, Math.max(2, kernels + dice.nextInt(3)), dice.nextInt(3), weather, Temperament.of(seed));
+    }
+
+    /** With fixed delays and no faults, the oracle also checks when each call arrives. */
+    public Plan inFineWeather() {
+        return in(EnumSet.noneOf(Weather.class));
+    }
+
+    public Plan in(Set<Weather> newWeather) {
+        return new Plan(seed, kernels, vats, clients, newWeather, temperament);
+    }
+
+    public Plan with(Temperament newTemperament) {
+        return new Plan(seed, kernels, vats, clients, weather, newTemperament);
+    }
+
+    List<Plan> smaller() {
+        List<Plan> plans = new ArrayList<>();
+        for (int fewer = 2; fewer < vats; fewer++) {
+            plans.add(new Plan(seed, Math.min(kernels, fewer), fewer, clients, weather, temperament));
+        }
+        for (int fewer = 1; fewer < kernels; fewer++) {
+            plans.add(new Plan(seed, fewer, vats, clients, weather, temperament));
+        }
+        for (int fewer = 0; fewer < clients; fewer++) {
+            plans.add(new Plan(seed, kernels, vats, fewer, weather, temperament));
+        }
+        temperament.milder().forEach(milder -> plans.add(with(milder)));
+        for (Weather kind : weather) {
+            Set<Weather> better = EnumSet.copyOf(weather);
+            better.remove(kind);
+            plans.add(in(better));
+        }
+        return plans;
+    }
+}

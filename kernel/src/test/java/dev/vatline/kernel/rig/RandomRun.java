@@ -1,0 +1,175 @@
+package dev.vatline.kernel.rig;
+
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.oracle.Event;
+import dev.vatline.oracle.Oracle;
+import dev.vatline.oracle.Shrinker;
+import dev.vatline.oracle.Step;
+import dev.vatline.oracle.Story;
+import dev.vatline.oracle.Violation;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Optional;
+
+/** Random programs on bare kernels in bad weather, and then the oracle's verdict. */
+public final class RandomRun {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    /** Table entries that one open promise may need: its places, and a handle and a ticket for each holder. */
+    private static final int ENTRIES_PER_PROMISE = 25;
+
+    private final Plan plan;
+    private final Journal journal = new Journal();
+    private final Rig rig;
+    private final Director director;
+    private String failure;
+
+    private RandomRun(Plan plan, int cachedRows) {
+        this.plan = plan;
+        Settings settings = Settings.DEFAULT;
+        settings = new Settings(
+                cachedRows, settings.lazyMillis(), settings.resendMillis(), HOUR_MILLIS, 2 * HOUR_MILLIS, HOUR_MILLIS);
+        rig = new Rig(
+                plan.seed(),
+                plan.kernels(),
+                plan.weather(),
+                settings,
+                machine -> delivery -> Names.isHost(delivery.object())
+                        ? Registry.run(delivery)
+                        : VatTurn.run(journal, machine, delivery));
+        director = new Director(rig, journal, plan);
+    }
+
+    public static RandomRun of(Plan plan) {
+        return of(plan, plan.weather().contains(Weather.TINY_CACHES) ? (int) (plan.seed() % 3) : 1000);
+    }
+
+    public static RandomRun of(Plan plan, int cachedRows) {
+        RandomRun run = new RandomRun(plan, cachedRows);
+        try {
+            run.play();
+        } catch (Verdict verdict) {
+            run.failure = verdict.getMessage();
+        } catch (RuntimeException | AssertionError | StackOverflowError error) {
+            StringWriter trace = new StringWriter();
+            error.printStackTrace(new PrintWriter(trace));
+            run.failure = String.join("\n", trace.toString().lines().limit(14).toList());
+        }
+        return run;
+    }
+
+    public List<Step> history() {
+        return journal.steps;
+    }
+
+    public Optional<String> failure() {
+        return Optional.ofNullable(failure);
+    }
+
+    /** The smallest run like this one that fails in the same way. */
+    public RandomRun shrunk() {
+        return of(Shrinker.shrink(
+                plan, Plan::smaller, smaller -> of(smaller).symptom().equals(symptom())));
+    }
+
+    /** The failure without its names and numbers. */
+    public String symptom() {
+        return failure == null ? "" : failure.lines().findFirst().orElse("").replaceAll("[-\\w#.]*\\d[-\\w#.]*", "_");
+    }
+
+    @Override
+    public String toString() {
+        return plan + "\n" + failure().orElse("passed");
+    }
+
+    private void play() {
+        director.setUp();
+        int lullAt = rig.dice.nextInt(2 * plan.temperament().ticks() + 2);
+        for (int round = 0; round < 2 * plan.temperament().ticks() + 10; round++) {
+            rig.clock.runFor(rig.dice.nextInt(plan.temperament().paceMillis() + 10));
+            strike();
+            if (round == lullAt && !plan.weather().isEmpty()) {
+                checkLull();
+            }
+        }
+        rig.setCalm(true);
+        do {
+            rig.clock.runToRest();
+        } while (dealWithFailures());
+        judge();
+        director.forgetAnswers();
+        rig.clock.runToRest();
+        Leftovers.demandOnlyRoots(rig, plan.vats() + plan.clients());
+        director.clearUp();
+        rig.clock.runToRest();
+        Leftovers.demandNone(rig);
+        judge();
+    }
+
+    private void strike() {
+        int one = rig.dice.nextInt(plan.kernels());
+        if (rig.strikes(Weather.FREEZES, 30)) {
+            rig.network.freeze(
+                    one,
+                    rig.dice.nextInt(plan.kernels()),
+                    rig.dice.nextLong(plan.temperament().spanMillis() + 500));
+        }
+        if (rig.strikes(Weather.CRASHES, 20)) {
+            rig.machines.get(one).crash(rig.dice.nextInt(200));
+        }
+        for (Line line : director.lines()) {
+            if (rig.strikes(Weather.DISCONNECTS, 15)) {
+                line.dropConnection();
+            }
+        }
+        if (plan.clients() > 0 && rig.strikes(Weather.TAKEOVERS, 8)) {
+            director.replaceClient();
+        }
+        if (rig.strikes(Weather.ENDED_VATS, 12)) {
+            director.endVat();
+        }
+    }
+
+    /** While programs still hold all sorts of things, the counts must be right and the tables no larger than they need. */
+    private void checkLull() {
+        rig.lull();
+        Leftovers.recount(rig);
+        long limit = ENTRIES_PER_PROMISE * Oracle.openPromises(journal.steps);
+        Event count = new Event.Counted("the promise tables", rig.total(Census::promiseEntries), limit);
+        journal.add("the cluster", rig.clock.wallMillis(), List.of(count));
+    }
+
+    /** A failure that nobody observed keeps its message, and so may keep a resolver that someone is waiting for. */
+    private boolean dealWithFailures() {
+        boolean any = false;
+        for (Machine machine : rig.machines) {
+            for (Unobserved unobserved : machine.kernel().failures()) {
+                any = true;
+                machine.use(kernel -> {
+                    boolean retried = rig.dice.nextInt(4) == 0 && kernel.retry(unobserved.id());
+                    if (!retried && !kernel.dismiss(unobserved.id())) {
+                        throw new AssertionError("a listed failure cannot be dismissed");
+                    }
+                });
+            }
+        }
+        return any;
+    }
+
+    private void judge() {
+        List<Violation> violations = Oracle.check(journal.steps);
+        if (!violations.isEmpty()) {
+            throw new Verdict(Story.explain(violations.getFirst(), journal.steps));
+        }
+    }
+
+    private static final class Verdict extends RuntimeException {
+        Verdict(String story) {
+            super(story, null, false, false);
+        }
+    }
+}

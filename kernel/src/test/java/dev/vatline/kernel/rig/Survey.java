@@ -1,0 +1,50 @@
+package dev.vatline.kernel.rig;
+
+import dev.vatline.oracle.Story;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Runs more seeds than the tests do, and prints the smallest example of each way in which they fail.
+ *
+ * <p>{@code Survey FIRST COUNT [fine] [story]}: with {@code fine} in fine weather, with {@code story} the whole history.
+ */
+public final class Survey {
+    private Survey() {}
+
+    public static void main(String[] arguments) {
+        long first = Long.parseLong(arguments[0]);
+        long count = Long.parseLong(arguments[1]);
+        List<String> options = List.of(arguments);
+        Map<String, List<Plan>> failures = LongStream.range(first, first + count)
+                .parallel()
+                .mapToObj(seed -> options.contains("fine") ? Plan.of(seed).inFineWeather() : Plan.of(seed))
+                .map(plan -> Map.entry(RandomRun.of(plan).symptom(), plan))
+                .filter(entry -> !entry.getKey().isEmpty())
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        failures.values().stream()
+                .sorted(Comparator.comparingInt(plans -> -plans.size()))
+                .limit(6)
+                .forEach(plans -> {
+                    RandomRun smallest = plans.stream()
+                            .limit(8)
+                            .parallel()
+                            .map(plan -> RandomRun.of(plan).shrunk())
+                            .min(Comparator.comparingInt(run -> run.history().size()))
+                            .orElseThrow();
+                    System.out.printf(
+                            "== %d seeds fail like this, shrunk to %d steps%n%s%n",
+                            plans.size(), smallest.history().size(), smallest);
+                    if (options.contains("story")) {
+                        System.out.println(Story.tell(smallest.history()));
+                    }
+                });
+        System.out.printf(
+                "%d of %d seeds fail%n",
+                failures.values().stream().mapToInt(List::size).sum(), count);
+    }
+}

@@ -1,0 +1,19 @@
+package dev.vatline.kernel.rig;
+
+/** What can go wrong beneath the kernels. */
+public enum Weather {
+    /** Each link has a speed of its own, over three orders of magnitude. */
+    UNEVEN_LINKS,
+    LOSS,
+    DUPLICATES,
+    REORDERING,
+    /** A link holds everything for a long stretch. */
+    FREEZES,
+    SLOW_COMMITS,
+    CRASHES,
+    SMALL_BUDGETS,
+    TINY_CACHES,
+    DISCONNECTS,
+    TAKEOVERS,
+    ENDED_VATS
+}
