@@ -1,10 +1,15 @@
 package dev.vatline.platform;
 
+import dev.vatline.kernel.turn.Limits;
+
 /**
  * Whole packets in order, both ways, until it closes. Packets that were in flight then may be lost. It can be used from
  * any loop.
  */
 public interface Connection {
+    /** The largest packet: the most that a kernel sends, and room for an envelope around it. */
+    int PACKET_BYTES = Limits.PACKET_BYTES + 1024;
+
     /** Hears of one connection, on the loop that opened or accepted it. */
     interface Listener {
         void received(Connection connection, byte[] packet);

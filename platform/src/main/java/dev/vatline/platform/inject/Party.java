@@ -1,0 +1,4 @@
+package dev.vatline.platform.inject;
+
+/** A node or client, as rules see it. */
+public record Party(String name, String region) {}

@@ -1,0 +1,300 @@
+package dev.vatline.platform.netty;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.platform.Connection;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Packets over one TLS channel. Other threads touch only the writer's queue and the volatile fields. All else belongs
+ * to {@link #loop}.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A channel that fails is closed, and its close is heard.
+sealed class NettyConnection implements Connection permits AcceptedConnection {
+    private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final int WRITING_BYTES = 2 * PacketWriter.CHUNK_BYTES;
+
+    final PacketReader reader = new PacketReader();
+    private final PacketWriter writer = new PacketWriter();
+    private final AtomicBoolean writeDue = new AtomicBoolean();
+    private final Runnable write = this::write;
+
+    private volatile NettyLoop loop;
+    private volatile boolean closing;
+    private volatile boolean ended;
+
+    private @Nullable Channel channel;
+    private @Nullable Listener listener;
+    private @Nullable String reason;
+    private @Nullable Runnable afterWrites;
+    private boolean secured;
+    private boolean suspended;
+    private boolean delivering;
+    private boolean readingPaused;
+    private boolean inactive;
+    private int writingBytes;
+
+    NettyConnection(NettyLoop loop, @Nullable Listener listener) {
+        this.loop = loop;
+        this.listener = listener;
+    }
+
+    @Override
+    public final void send(byte[] packet) {
+        if (!closing) {
+            writer.add(packet);
+            requestWrite();
+        }
+    }
+
+    @Override
+    public final long backlogBytes() {
+        return ended ? 0 : writer.backlogBytes();
+    }
+
+    @Override
+    public final void close() {
+        if (!closing) {
+            closing = true;
+            requestWrite();
+            onLoop(() -> {
+                if (writer.backlogBytes() > 0) {
+                    loop.schedule(LINGER_NANOS, () -> onLoop(() -> abort("closed by this side")));
+                } else if (!secured) {
+                    abort("closed by this side");
+                }
+            });
+        }
+    }
+
+    /** The TLS handshake is over. */
+    void secured(Channel channel) {
+        reader.admit();
+    }
+
+    /** The channel is gone, and the listener is about to hear of it. */
+    void ending() {}
+
+    final ChannelHandler attach(Channel attached) {
+        channel = attached;
+        return new Events();
+    }
+
+    final void listen(@Nullable Listener next) {
+        listener = next;
+    }
+
+    final String reason() {
+        return reason == null ? "closed by the other side" : reason;
+    }
+
+    final boolean hasEnded() {
+        return ended;
+    }
+
+    /** Closes without waiting for what was sent. */
+    final void abort(String why) {
+        closing = true;
+        if (reason == null) {
+            reason = why;
+        }
+        if (channel != null && channel.isActive()) {
+            channel.close();
+        } else {
+            if (channel != null && channel.isRegistered()) {
+                channel.close();
+            }
+            inactive = true;
+            deliver();
+        }
+    }
+
+    /** Stops reading, writing and delivering, and runs {@code then} in a later round, when no write is under way. */
+    final void suspend(Runnable then) {
+        suspended = true;
+        afterWrites = then;
+        pauseReading(true);
+        runAfterWrites();
+    }
+
+    /** Must be the last thing that the old loop does with this connection. */
+    final void handTo(NettyLoop next, Runnable first) {
+        loop = next;
+        next.execute(first);
+    }
+
+    final void resume(Listener next, boolean channelIsGone) {
+        listener = next;
+        inactive |= channelIsGone;
+        suspended = false;
+        writeDue.set(false);
+        requestWrite();
+        deliver();
+    }
+
+    /** Gives the listener every whole packet, and then the close if it has come. */
+    final void deliver() {
+        if (delivering || suspended || ended) {
+            return;
+        }
+        delivering = true;
+        try {
+            while (!suspended && !closing && listener != null) {
+                byte[] packet = reader.next();
+                if (packet == null) {
+                    break;
+                }
+                listener.received(this, packet);
+            }
+        } catch (TooLongFrameException | MalformedException refused) {
+            abort(Reasons.of(refused));
+        } catch (RuntimeException | Error bug) {
+            abort(Reasons.of(bug));
+            NettyLoop.report(bug);
+        } finally {
+            delivering = false;
+        }
+        if (suspended) {
+            return;
+        }
+        if (closing) {
+            reader.discard();
+        }
+        if (inactive) {
+            end();
+        } else {
+            pauseReading(!closing && reader.needsAdmission());
+        }
+    }
+
+    private void end() {
+        ended = true;
+        closing = true;
+        reader.discard();
+        writer.discard();
+        ending();
+        // Never from inside a call that the listener's owner is making.
+        loop.execute(() -> {
+            if (listener != null) {
+                listener.closed(this, reason());
+            }
+        });
+    }
+
+    private void pauseReading(boolean paused) {
+        if (channel != null && !inactive && paused != readingPaused) {
+            readingPaused = paused;
+            channel.config().setAutoRead(!paused);
+        }
+    }
+
+    /** Runs a task on whichever loop owns the connection by then. */
+    final void onLoop(Runnable task) {
+        NettyLoop owner = loop;
+        owner.execute(() -> {
+            if (loop.isCurrentThread() && !suspended) {
+                task.run();
+            } else {
+                owner.schedule(TimeUnit.MILLISECONDS.toNanos(1), () -> onLoop(task));
+            }
+        });
+    }
+
+    private void requestWrite() {
+        if (!writeDue.get() && writeDue.compareAndSet(false, true)) {
+            loop.atEndOfRound(write);
+        }
+    }
+
+    private void write() {
+        // During a move the request stays marked as due, and the new loop renews it.
+        if (!loop.isCurrentThread() || suspended) {
+            return;
+        }
+        writeDue.set(false);
+        if (channel == null || !secured || inactive) {
+            return;
+        }
+        boolean last = closing;
+        for (int chunks = 0; chunks < 4 && writingBytes < WRITING_BYTES && !writer.isEmpty(); chunks++) {
+            ByteBuf chunk = writer.takeChunk(channel.alloc());
+            int bytes = chunk.readableBytes();
+            writingBytes += bytes;
+            channel.writeAndFlush(chunk).addListener(done -> wrote(bytes, done.cause()));
+        }
+        if (last && writer.backlogBytes() == 0) {
+            abort("closed by this side");
+        }
+    }
+
+    private void wrote(int bytes, @Nullable Throwable failure) {
+        writingBytes -= bytes;
+        writer.left(bytes);
+        if (failure != null) {
+            failed(failure);
+        } else if (closing || !writer.isEmpty()) {
+            requestWrite();
+        }
+        runAfterWrites();
+    }
+
+    private void runAfterWrites() {
+        if (afterWrites != null && writingBytes == 0) {
+            loop.execute(afterWrites);
+            afterWrites = null;
+        }
+    }
+
+    /** Unlike {@link #abort}, this still delivers the packets that arrived whole. */
+    private void failed(Throwable failure) {
+        if (reason == null) {
+            reason = Reasons.of(failure);
+        }
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
+    private final class Events extends ChannelInboundHandlerAdapter {
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof SslHandshakeCompletionEvent handshake) {
+                if (handshake.isSuccess()) {
+                    secured = true;
+                    requestWrite();
+                    secured(context.channel());
+                } else {
+                    failed(handshake.cause());
+                }
+            }
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            reader.add((ByteBuf) bytes);
+            if (ended) {
+                reader.discard();
+            }
+            deliver();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            inactive = true;
+            deliver();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            failed(failure);
+        }
+    }
+}

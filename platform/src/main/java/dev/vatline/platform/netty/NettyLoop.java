@@ -1,0 +1,164 @@
+package dev.vatline.platform.netty;
+
+import dev.vatline.platform.Loop;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A loop that also polls its own sockets, so a packet reaches its owner with no hand-off. It works in rounds: read the
+ * sockets, run the timers that are due, run the tasks that were waiting, then write everything that was sent.
+ *
+ * <p>What a task throws goes to the thread's uncaught-exception handler, and the loop goes on.
+ */
+public final class NettyLoop implements Loop, AutoCloseable {
+    private static final ExecutorService BLOCKING =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("vatline-blocking", true));
+
+    private final Rounds rounds;
+
+    private NettyLoop(Rounds rounds) {
+        this.rounds = rounds;
+    }
+
+    /** The thread is a daemon. */
+    public static NettyLoop start(String threadName) {
+        return new NettyLoop(new Rounds(body -> {
+            Thread thread = new FastThreadLocalThread(body, threadName);
+            thread.setDaemon(true);
+            return thread;
+        }));
+    }
+
+    /** A task that is given to a closed loop is dropped. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            rounds.execute(task);
+        } catch (RejectedExecutionException closed) {
+            // Other loops and blocking work may still answer a loop that has closed.
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        if (rounds.isShuttingDown()) {
+            return () -> {};
+        }
+        Future<?> scheduled = rounds.schedule(() -> runReporting(task), delayNanos, TimeUnit.NANOSECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    @Override
+    public void offload(Runnable work, Consumer<@Nullable RuntimeException> then) {
+        BLOCKING.execute(() -> {
+            try {
+                work.run();
+                execute(() -> then.accept(null));
+            } catch (RuntimeException failure) {
+                execute(() -> then.accept(failure));
+            }
+        });
+    }
+
+    @Override
+    public long steadyNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    public boolean isCurrentThread() {
+        return rounds.inEventLoop();
+    }
+
+    /** For other Netty protocols that want to share this thread. */
+    public EventLoop eventLoop() {
+        return rounds;
+    }
+
+    /** Closes this loop's connections at once. From another thread, it waits a few seconds for the loop to end. */
+    @Override
+    public void close() {
+        Future<?> ended = rounds.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+        if (!(Thread.currentThread() instanceof FastThreadLocalThread)) {
+            ended.awaitUninterruptibly(5, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Runs a write after everything else in this round, so that one system call carries all that the round sent. */
+    void atEndOfRound(Runnable write) {
+        if (rounds.inEventLoop()) {
+            rounds.writes.add(write);
+        } else {
+            execute(() -> rounds.writes.add(write));
+        }
+    }
+
+    static NettyLoop of(Loop loop) {
+        if (loop instanceof NettyLoop netty) {
+            return netty;
+        }
+        throw new IllegalArgumentException("real connections need a NettyLoop, not " + loop.getClass());
+    }
+
+    static void runReporting(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error failure) {
+            report(failure);
+        }
+    }
+
+    static void report(Throwable failure) {
+        Thread thread = Thread.currentThread();
+        thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+    }
+
+    private static final class Rounds extends SingleThreadIoEventLoop {
+        final ArrayDeque<Runnable> writes = new ArrayDeque<>();
+
+        Rounds(ThreadFactory threads) {
+            super(null, threads, Sockets.poller());
+        }
+
+        @Override
+        protected boolean hasTasks() {
+            return super.hasTasks() || !writes.isEmpty();
+        }
+
+        /** Netty would run tasks for up to a second, so one that kept adding itself would starve the sockets. */
+        @Override
+        protected boolean runAllTasks(long ignoredTimeoutNanos) {
+            long nowNanos = ticker().nanoTime();
+            for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
+                timer.run();
+            }
+            for (int left = pendingTasks(); left > 0; left--) {
+                Runnable task = pollTask();
+                if (task == null) {
+                    break;
+                }
+                runReporting(task);
+            }
+            for (int left = writes.size(); left > 0; left--) {
+                runReporting(writes.remove());
+            }
+            afterRunningAllTasks();
+            return true;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package dev.vatline.platform.netty;
+
+import dev.vatline.platform.Acceptor;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.Network;
+import dev.vatline.platform.inject.InjectedLink;
+import dev.vatline.platform.inject.Injection;
+import dev.vatline.platform.tls.Tls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The real network: TCP with TLS 1.3, on {@link NettyLoop}s. It has no threads of its own, and any loop may use it. */
+public final class NettyNetwork implements Network {
+    private static final int CONNECT_MILLIS = 3_000;
+
+    private final Tls tls;
+    private final @Nullable Injection injection;
+
+    public NettyNetwork(Tls tls) {
+        this(tls, null);
+    }
+
+    /** With an injection, its delay, loss and partitions apply to the connections that this side dials. */
+    public NettyNetwork(Tls tls, @Nullable Injection injection) {
+        this.tls = tls;
+        this.injection = injection;
+    }
+
+    @Override
+    public Port listen(Address address, Loop loop, Acceptor acceptor) {
+        NettyLoop owner = NettyLoop.of(loop);
+        return new NettyPort(tls, owner, acceptor, new Strangers(owner, Strangers.MOST, Strangers.WAIT_NANOS))
+                .bind(address);
+    }
+
+    @Override
+    public Connection dial(Address address, Loop loop, Connection.Listener listener) {
+        NettyLoop owner = NettyLoop.of(loop);
+        var connection = new NettyConnection(owner, listener);
+        var resolved = new AtomicReference<InetSocketAddress>();
+        Runnable resolve = () -> resolved.set(new InetSocketAddress(address.host(), address.port()));
+        Runnable connect = () -> connect(connection, owner, address, resolved.get());
+        if (NetUtil.isValidIpV4Address(address.host())) {
+            resolve.run();
+            owner.execute(connect);
+        } else {
+            owner.offload(resolve, _ -> connect.run());
+        }
+        return connection;
+    }
+
+    private void connect(
+            NettyConnection connection, NettyLoop loop, Address address, @Nullable InetSocketAddress remote) {
+        if (connection.hasEnded()) {
+            return;
+        }
+        if (remote == null || remote.isUnresolved()) {
+            connection.abort("no such host: " + address.host());
+            return;
+        }
+        Channel channel;
+        try {
+            channel = Sockets.dialling();
+        } catch (ChannelException noHandles) {
+            connection.abort(Reasons.of(noHandles));
+            return;
+        }
+        Sockets.tune(channel);
+        channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+        if (injection != null) {
+            channel.pipeline().addLast(new InjectedLink(injection, address, Sockets.UNACKNOWLEDGED_MILLIS));
+        }
+        channel.pipeline().addLast(tls.dialling(channel.alloc()), connection.attach(channel));
+        loop.eventLoop().register(channel).addListener(registered -> {
+            if (!registered.isSuccess()) {
+                connection.abort(Reasons.of(registered.cause()));
+                return;
+            }
+            channel.connect(remote).addListener(connected -> {
+                if (!connected.isSuccess()) {
+                    connection.abort(Reasons.of(connected.cause()));
+                }
+            });
+        });
+    }
+}

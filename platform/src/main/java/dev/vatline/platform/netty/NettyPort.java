@@ -1,0 +1,76 @@
+package dev.vatline.platform.netty;
+
+import dev.vatline.platform.Acceptor;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.Network;
+import dev.vatline.platform.tls.Tls;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A listening socket. Netty's own bootstrap binds in a later task, so it could not be awaited from the loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel that it cannot register.
+final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Port {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyPort.class);
+
+    private final Channel socket = Sockets.listening();
+    private final Tls tls;
+    private final NettyLoop loop;
+    private final Acceptor acceptor;
+    private final Strangers strangers;
+
+    NettyPort(Tls tls, NettyLoop loop, Acceptor acceptor, Strangers strangers) {
+        this.tls = tls;
+        this.loop = loop;
+        this.acceptor = acceptor;
+        this.strangers = strangers;
+    }
+
+    NettyPort bind(Address address) {
+        var local = new InetSocketAddress(address.host(), address.port());
+        socket.pipeline().addLast(this);
+        loop.eventLoop().register(socket).syncUninterruptibly();
+        ChannelFuture bound = local.isUnresolved()
+                ? socket.newFailedFuture(new UnknownHostException("no such host"))
+                : socket.bind(local).awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            throw new UncheckedIOException(
+                    "cannot listen on " + address + ": " + Reasons.of(bound.cause()), new IOException(bound.cause()));
+        }
+        return this;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+        Channel channel = (Channel) accepted;
+        var connection = new AcceptedConnection(channel, loop, acceptor, strangers);
+        strangers.add(connection);
+        Sockets.tune(channel);
+        channel.pipeline().addLast(tls.accepting(channel.alloc()), connection.attach(channel));
+        loop.eventLoop().register(channel);
+    }
+
+    /** With no file handles left, accepting again at once would spin. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        LOG.warn("Cannot accept connections on {} for a second: {}", socket.localAddress(), Reasons.of(failure));
+        socket.config().setAutoRead(false);
+        loop.schedule(TimeUnit.SECONDS.toNanos(1), () -> socket.config().setAutoRead(true));
+    }
+
+    @Override
+    public void close() {
+        if (socket.isOpen()) {
+            socket.close().awaitUninterruptibly();
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.vatline.platform.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
+
+/** Sockets and their options: epoll on Linux, whose timers are finer than a millisecond, and the JDK's elsewhere. */
+final class Sockets {
+    /** A connection whose bytes go unacknowledged for this long is closed, so that its owner dials again. */
+    static final int UNACKNOWLEDGED_MILLIS = 10_000;
+
+    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final int TCP = 6;
+    private static final ChannelOption<Integer> LONGEST_RETRY_MILLIS =
+            new IntegerUnixChannelOption("TCP_RTO_MAX_MS", TCP, 44);
+    private static final ChannelOption<Integer> SHORTEST_RETRY_MICROS =
+            new IntegerUnixChannelOption("TCP_RTO_MIN_US", TCP, 45);
+
+    private Sockets() {}
+
+    static IoHandlerFactory poller() {
+        return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    static Channel listening() {
+        Channel channel = EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+        channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+        return channel;
+    }
+
+    static Channel dialling() {
+        Channel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+        if (EPOLL) {
+            channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
+        }
+        return channel;
+    }
+
+    static void tune(Channel channel) {
+        ChannelConfig config = channel.config();
+        config.setOption(ChannelOption.TCP_NODELAY, true);
+        config.setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (EPOLL) {
+            config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+            config.setOption(EpollChannelOption.TCP_KEEPIDLE, 60);
+            config.setOption(EpollChannelOption.TCP_KEEPINTVL, 2);
+            try {
+                // A packet lost on a quiet link then costs a round trip and 20 ms, in place of one and 200 ms.
+                config.setOption(SHORTEST_RETRY_MICROS, 20_000);
+                config.setOption(LONGEST_RETRY_MILLIS, 1_000);
+            } catch (ChannelException beforeLinux615) {
+                // Older kernels keep their own timeouts.
+            }
+        }
+    }
+}

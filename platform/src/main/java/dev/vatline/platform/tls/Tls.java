@@ -1,0 +1,155 @@
+package dev.vatline.platform.tls;
+
+import dev.vatline.platform.Peer;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.X509Certificate;
+import java.util.HexFormat;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One side's TLS 1.3 settings. Both sides trust the cluster's authority and nothing else. A certificate names a node,
+ * not a host, so nodes can move. Netty uses BoringSSL when it is on the class path, and the JDK's TLS otherwise.
+ */
+public final class Tls {
+    static final String SIGNATURE = "SHA256withECDSA";
+    static final String NAME_PREFIX = "CN=";
+    private static final long HANDSHAKE_MILLIS = 10_000;
+
+    private final String clusterId;
+    private final SslContext dialling;
+    private final @Nullable SslContext accepting;
+    private final @Nullable String nodeName;
+
+    private Tls(
+            X509Certificate authority,
+            SslContextBuilder dialling,
+            @Nullable SslContextBuilder accepting,
+            @Nullable String nodeName) {
+        this.clusterId = fingerprint(authority);
+        this.dialling = build(dialling.endpointIdentificationAlgorithm(null), authority);
+        this.accepting = accepting == null ? null : build(accepting.clientAuth(ClientAuth.OPTIONAL), authority);
+        this.nodeName = nodeName;
+    }
+
+    /** Refuses files that are damaged, out of date or do not belong together, and names the file. */
+    public static Tls forNode(Path authorityFile, Path certificateFile, Path keyFile) {
+        X509Certificate authority = Pem.certificate(authorityFile);
+        X509Certificate certificate = Pem.certificate(certificateFile);
+        PrivateKey key = Pem.key(keyFile);
+        try {
+            certificate.checkValidity();
+            certificate.verify(authority.getPublicKey());
+        } catch (CertificateExpiredException | CertificateNotYetValidException outOfDate) {
+            throw new IllegalArgumentException(
+                    certificateFile + " is valid only from "
+                            + certificate.getNotBefore().toInstant() + " to "
+                            + certificate.getNotAfter().toInstant(),
+                    outOfDate);
+        } catch (GeneralSecurityException foreign) {
+            throw new IllegalArgumentException(
+                    certificateFile + " was not issued by the authority in " + authorityFile, foreign);
+        }
+        requirePair(certificate, certificateFile, key, keyFile);
+        return new Tls(
+                authority,
+                SslContextBuilder.forClient().keyManager(key, certificate),
+                SslContextBuilder.forServer(key, certificate),
+                nameOf(certificate));
+    }
+
+    public static Tls forClient(Path authorityFile) {
+        return new Tls(Pem.certificate(authorityFile), SslContextBuilder.forClient(), null, null);
+    }
+
+    /** Sixteen hexadecimal digits that are the same for every node and client of one cluster. */
+    public String clusterId() {
+        return clusterId;
+    }
+
+    /** The name in this node's certificate. */
+    public String nodeName() {
+        if (nodeName == null) {
+            throw new IllegalStateException("a client has no certificate");
+        }
+        return nodeName;
+    }
+
+    public SslHandler dialling(ByteBufAllocator allocator) {
+        return handler(dialling, allocator);
+    }
+
+    public SslHandler accepting(ByteBufAllocator allocator) {
+        if (accepting == null) {
+            throw new IllegalStateException("a client has no certificate, so it cannot accept connections");
+        }
+        return handler(accepting, allocator);
+    }
+
+    /** Who a finished handshake was with. */
+    public static Peer peerOf(SSLSession session) {
+        try {
+            return new Peer.Node(nameOf((X509Certificate) session.getPeerCertificates()[0]));
+        } catch (SSLPeerUnverifiedException noCertificate) {
+            return new Peer.Client();
+        }
+    }
+
+    static void requirePair(X509Certificate certificate, Path certificateFile, PrivateKey key, Path keyFile) {
+        String mismatch = keyFile + " is not the key of " + certificateFile;
+        try {
+            Signature signature = Signature.getInstance(SIGNATURE);
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            if (!signature.verify(signed)) {
+                throw new IllegalArgumentException(mismatch);
+            }
+        } catch (GeneralSecurityException failure) {
+            throw new IllegalArgumentException(mismatch, failure);
+        }
+    }
+
+    private static String nameOf(X509Certificate certificate) {
+        String subject = certificate.getSubjectX500Principal().getName();
+        return subject.startsWith(NAME_PREFIX) ? subject.substring(NAME_PREFIX.length()) : subject;
+    }
+
+    private static SslHandler handler(SslContext context, ByteBufAllocator allocator) {
+        SslHandler handler = context.newHandler(allocator);
+        handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
+        handler.setCloseNotifyFlushTimeoutMillis(500);
+        return handler;
+    }
+
+    private static SslContext build(SslContextBuilder builder, X509Certificate authority) {
+        try {
+            return builder.trustManager(authority).protocols("TLSv1.3").build();
+        } catch (SSLException failure) {
+            throw new IllegalArgumentException("cannot set up TLS: " + failure.getMessage(), failure);
+        }
+    }
+
+    private static String fingerprint(X509Certificate authority) {
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256")
+                    .digest(authority.getPublicKey().getEncoded());
+            return HexFormat.of().formatHex(digest, 0, 8);
+        } catch (GeneralSecurityException impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.vatline.platform.netty;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.vatline.platform.Accepted;
+import dev.vatline.platform.Acceptor;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.tls.Authority;
+import dev.vatline.platform.tls.Tls;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Ann dials and Bob listens, each on a loop of their own. */
+abstract class TwoNodes {
+    record Arrival(Accepted connection, Inbox inbox) {}
+
+    @TempDir
+    Path folder;
+
+    final NettyLoop annLoop = NettyLoop.start("ann");
+    final NettyLoop bobLoop = NettyLoop.start("bob");
+    final Inbox annHeard = new Inbox();
+    private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
+    Tls ann;
+    Tls bob;
+    Tls client;
+    Address address;
+
+    @BeforeEach
+    void issueCertificates() throws IOException {
+        Authority authority = Authority.create(folder, Instant.now());
+        ann = authority.issue("ann", List.of(), folder, Instant.now()).load();
+        bob = authority.issue("bob", List.of(), folder, Instant.now()).load();
+        client = Tls.forClient(authority.certificateFile());
+        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            address = new Address("127.0.0.1", free.getLocalPort());
+        }
+    }
+
+    @AfterEach
+    void closeLoops() {
+        annLoop.close();
+        bobLoop.close();
+    }
+
+    Acceptor collecting() {
+        return connection -> {
+            var inbox = new Inbox();
+            arrivals.add(new Arrival(connection, inbox));
+            return inbox;
+        };
+    }
+
+    void listen(Acceptor acceptor) {
+        new NettyNetwork(bob).listen(address, bobLoop, acceptor);
+    }
+
+    Connection dial(Tls as) {
+        return new NettyNetwork(as).dial(address, annLoop, annHeard);
+    }
+
+    Arrival arrival() throws InterruptedException {
+        return arrivals.poll(60, SECONDS);
+    }
+
+    boolean nobodyArrived() {
+        return arrivals.isEmpty();
+    }
+
+    static byte[] numbered(int number, int bytes) {
+        return ByteBuffer.allocate(bytes).putInt(number).array();
+    }
+
+    static int numberOf(byte[] packet) {
+        return ByteBuffer.wrap(packet).getInt();
+    }
+}
