@@ -1,0 +1,119 @@
+package dev.vatline.simulator.network;
+
+import dev.vatline.platform.Acceptor;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.Network;
+import dev.vatline.platform.Peer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One machine's place on the network, and the network as its process sees it. It has one port. */
+public final class Host implements Network {
+    private static final int PORT = 7400;
+
+    /** Who takes the connections that arrive. */
+    record Listening(Loop loop, Acceptor acceptor) {}
+
+    private final SimulatedNetwork network;
+    private final String name;
+    private final String region;
+    private final Peer identity;
+    private final Set<Socket> sockets = new LinkedHashSet<>();
+    private @Nullable Listening listening;
+    private boolean dark;
+    private long packetsSent;
+    private long bytesSent;
+
+    Host(SimulatedNetwork network, String name, String region, Peer identity) {
+        this.network = network;
+        this.name = name;
+        this.region = region;
+        this.identity = identity;
+    }
+
+    /** Where the host with this name listens. */
+    public static Address addressOf(String name) {
+        return new Address(name, PORT);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public String region() {
+        return region;
+    }
+
+    public long packetsSent() {
+        return packetsSent;
+    }
+
+    public long bytesSent() {
+        return bytesSent;
+    }
+
+    public int openConnections() {
+        return sockets.size();
+    }
+
+    @Override
+    public Port listen(Address address, Loop loop, Acceptor acceptor) {
+        listening = new Listening(loop, acceptor);
+        return () -> listening = null;
+    }
+
+    @Override
+    public Connection dial(Address address, Loop loop, Connection.Listener listener) {
+        return Socket.connect(network, this, network.host(address.host()), loop, listener);
+    }
+
+    /** The process has died. Its operating system closes its connections, and refuses new ones. */
+    public void processDied() {
+        listening = null;
+        List.copyOf(sockets).forEach(Socket::close);
+    }
+
+    /** The machine has gone silent. Nobody is told, and what it had in flight is lost. */
+    public void powerOff() {
+        listening = null;
+        dark = true;
+        List.copyOf(sockets).forEach(socket -> socket.abandon("the machine lost power"));
+    }
+
+    /** The machine answers again, and resets the connections that it has forgotten. */
+    public void powerOn() {
+        dark = false;
+        network.resumeStreams();
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    boolean isDark() {
+        return dark;
+    }
+
+    Peer identity() {
+        return identity;
+    }
+
+    @Nullable
+    Listening listening() {
+        return listening;
+    }
+
+    Set<Socket> sockets() {
+        return sockets;
+    }
+
+    void countSent(byte[] packet) {
+        packetsSent++;
+        bytesSent += packet.length;
+    }
+}

@@ -1,0 +1,168 @@
+package dev.vatline.simulator.network;
+
+import dev.vatline.platform.Accepted;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.Peer;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a connection. Like TCP's, it can stay open for a while after the other end has gone. */
+final class Socket implements Accepted {
+    private final SimulatedNetwork network;
+    private final Host host;
+    private final Stream outgoing;
+    private final ArrayDeque<Segment> unread = new ArrayDeque<>(2);
+    private long unreadBytes;
+    private @Nullable Socket other;
+    private @Nullable Loop loop;
+    private @Nullable Listener listener;
+    private boolean closed;
+
+    private Socket(SimulatedNetwork network, Host host) {
+        this.network = network;
+        this.host = host;
+        this.outgoing = new Stream(network, this);
+    }
+
+    static Connection connect(SimulatedNetwork network, Host from, Host to, Loop loop, Listener listener) {
+        Socket near = new Socket(network, from);
+        Socket far = new Socket(network, to);
+        near.other = far;
+        far.other = near;
+        near.loop = loop;
+        near.listener = listener;
+        from.sockets().add(near);
+        near.outgoing.add(new Segment.Open(), network.connectNanos(from, to));
+        return near;
+    }
+
+    @Override
+    public void send(byte[] packet) {
+        if (!closed) {
+            network.carry(this, packet);
+        }
+    }
+
+    @Override
+    public long backlogBytes() {
+        return outgoing.stalledBytes() + other().unreadBytes;
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            tellOther("closed by the peer");
+            unread.clear();
+            unreadBytes = 0;
+            end("closed");
+        }
+    }
+
+    @Override
+    public Peer peer() {
+        return other().host.identity();
+    }
+
+    @Override
+    public void admit() {}
+
+    @Override
+    public void moveTo(Loop newLoop, Listener newListener) {
+        loop = newLoop;
+        listener = newListener;
+        wake();
+    }
+
+    Host host() {
+        return host;
+    }
+
+    Socket other() {
+        return Objects.requireNonNull(other);
+    }
+
+    void transmit(byte[] packet, long delayNanos) {
+        if (!closed) {
+            outgoing.add(new Segment.Packet(packet), delayNanos);
+        }
+    }
+
+    /** Ends this side and loses what it has in flight. The other side finds out when it sends, or by a keep-alive. */
+    void abandon(String reason) {
+        outgoing.loseAll();
+        end(reason);
+        network.timeline().after(Stream.PATIENCE_NANOS, () -> other().end("the peer went silent"));
+    }
+
+    /** Ends both sides at once, and loses what is in flight. */
+    void reset() {
+        outgoing.loseAll();
+        other().outgoing.loseAll();
+        end("the connection was reset");
+        other().end("the connection was reset");
+    }
+
+    void arrived(Segment segment) {
+        switch (segment) {
+            case Segment.Open _ -> accept();
+            case Segment.Close(String reason) -> end(reason);
+            case Segment.Packet _ when closed -> tellOther("the connection was reset");
+            case Segment.Packet _ -> keep(segment);
+        }
+    }
+
+    private void accept() {
+        Host.Listening listening = host.listening();
+        if (listening == null || closed) {
+            closed = true;
+            tellOther("the connection was refused");
+            return;
+        }
+        host.sockets().add(this);
+        loop = listening.loop();
+        loop.execute(() -> {
+            Listener first = listening.acceptor().accepted(this);
+            listener = Objects.requireNonNullElse(listener, first);
+        });
+    }
+
+    private void tellOther(String reason) {
+        outgoing.add(new Segment.Close(reason), network.delayNanos(host, other().host));
+    }
+
+    private void end(String reason) {
+        if (!closed) {
+            closed = true;
+            host.sockets().remove(this);
+            keep(new Segment.Close(reason));
+        }
+    }
+
+    private void keep(Segment segment) {
+        unread.add(segment);
+        unreadBytes += segment.sizeBytes();
+        wake();
+    }
+
+    private void wake() {
+        Loop reader = loop;
+        if (reader != null) {
+            reader.execute(() -> read(reader));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void read(Loop reader) {
+        while (loop == reader && listener != null && !unread.isEmpty()) {
+            Segment segment = unread.removeFirst();
+            unreadBytes -= segment.sizeBytes();
+            switch (segment) {
+                case Segment.Packet(byte[] bytes) -> listener.received(this, bytes);
+                case Segment.Close(String reason) -> listener.closed(this, reason);
+                case Segment.Open _ -> throw new IllegalStateException("a connection opened twice");
+            }
+        }
+    }
+}

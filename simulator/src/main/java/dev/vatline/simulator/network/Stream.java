@@ -1,0 +1,83 @@
+package dev.vatline.simulator.network;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+
+/** One direction of a connection: segments in flight, in order. It stalls while its route is cut. */
+final class Stream {
+    /** How long a sender goes on trying when nothing gets through. */
+    static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final long FLOWING = -1;
+
+    private record InFlight(long dueNanos, Segment segment) {}
+
+    private final SimulatedNetwork network;
+    private final Socket from;
+    private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>(2);
+    private long lastDueNanos;
+    private long inFlightBytes;
+    private long stalledSinceNanos = FLOWING;
+
+    Stream(SimulatedNetwork network, Socket from) {
+        this.network = network;
+        this.from = from;
+    }
+
+    /** The segment arrives after the delay, or after the one before it. */
+    void add(Segment segment, long delayNanos) {
+        lastDueNanos = Math.max(lastDueNanos, network.timeline().nowNanos() + delayNanos);
+        inFlight.add(new InFlight(lastDueNanos, segment));
+        inFlightBytes += segment.sizeBytes();
+        network.timeline().at(lastDueNanos, this::flow);
+    }
+
+    void loseAll() {
+        inFlight.clear();
+        inFlightBytes = 0;
+    }
+
+    long stalledBytes() {
+        return stalledSinceNanos == FLOWING ? 0 : inFlightBytes;
+    }
+
+    /** Hands over what is due, if the route allows. */
+    void flow() {
+        long nowNanos = network.timeline().nowNanos();
+        while (!inFlight.isEmpty() && inFlight.getFirst().dueNanos() <= nowNanos) {
+            if (passage() != Passage.OPEN) {
+                stall(nowNanos);
+                return;
+            }
+            stalledSinceNanos = FLOWING;
+            Segment segment = inFlight.removeFirst().segment();
+            inFlightBytes -= segment.sizeBytes();
+            from.other().arrived(segment);
+        }
+    }
+
+    private Passage passage() {
+        return network.passage(from.host(), from.other().host());
+    }
+
+    private void stall(long nowNanos) {
+        network.stalled(this);
+        if (stalledSinceNanos == FLOWING) {
+            stalledSinceNanos = nowNanos;
+            giveUpLater(nowNanos);
+        }
+    }
+
+    private void giveUpLater(long sinceNanos) {
+        network.timeline().after(PATIENCE_NANOS, () -> {
+            if (stalledSinceNanos != sinceNanos || inFlight.isEmpty()) {
+                return;
+            }
+            if (passage() == Passage.FROZEN) {
+                giveUpLater(sinceNanos);
+            } else {
+                from.abandon("the connection timed out");
+            }
+        });
+    }
+}
