@@ -20,7 +20,11 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
 
     /** With fixed delays and no faults, the oracle also checks when each call arrives. */
     public Plan inFineWeather() {
-        return in(EnumSet.noneOf(Weather.class));
+        return in(EnumSet.noneOf(Weather.class)).with(temperament.without(Temperament.Habit.FAILURES));
+    }
+
+    boolean isTimed() {
+        return weather.isEmpty() && !temperament.habits().contains(Temperament.Habit.FAILURES);
     }
 
     public Plan in(Set<Weather> newWeather) {

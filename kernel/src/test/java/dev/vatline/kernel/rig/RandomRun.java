@@ -6,6 +6,7 @@ import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Oracle;
+import dev.vatline.oracle.Punctuality;
 import dev.vatline.oracle.Shrinker;
 import dev.vatline.oracle.Step;
 import dev.vatline.oracle.Story;
@@ -27,6 +28,7 @@ public final class RandomRun {
     private final Rig rig;
     private final Director director;
     private String failure;
+    private Punctuality.Report punctuality;
 
     private RandomRun(Plan plan, int cachedRows) {
         this.plan = plan;
@@ -64,6 +66,11 @@ public final class RandomRun {
 
     public List<Step> history() {
         return journal.steps;
+    }
+
+    /** Null unless the run was in fine weather. */
+    public Punctuality.Report punctuality() {
+        return punctuality;
     }
 
     public Optional<String> failure() {
@@ -162,6 +169,10 @@ public final class RandomRun {
 
     private void judge() {
         List<Violation> violations = Oracle.check(journal.steps);
+        if (violations.isEmpty() && plan.isTimed()) {
+            punctuality = Punctuality.check(journal.steps, director.homes, Network.DELAY_MILLIS);
+            violations = punctuality.violations();
+        }
         if (!violations.isEmpty()) {
             throw new Verdict(Story.explain(violations.getFirst(), journal.steps));
         }
