@@ -13,7 +13,7 @@ import java.util.Map;
  *
  * <p>A call must arrive when its {@linkplain Paths path} allows, or right behind an earlier call to the same object that
  * took a longer way. A waiting vat must hear of a value one hop after it is known, without asking. One case may be
- * slower: a holder that was given a promise more than once, after someone had called it, may have its direct calls held
+ * slower: a holder that gets a promise again, or owns its object, after someone has called it, may have its direct calls held
  * for as long as one more message takes along the old path.
  */
 public final class Punctuality {
@@ -82,7 +82,10 @@ public final class Punctuality {
         List<Copy> held = copies.computeIfAbsent(new Holding(step.vat(), promise), _ -> new ArrayList<>());
         held.add(new Copy(here.millis(), fromAfar ? new Stop(paths.homeOf(promise), here.millis()) : here));
         Ref object = chain.object();
-        if (object != null && firstCalledMillis.getOrDefault(promise, Long.MAX_VALUE) <= here.millis()) {
+        boolean mayHearOtherwise = held.size() > 1 || step.vat().equals(facts.makers.get(object));
+        if (object != null
+                && mayHearOtherwise
+                && firstCalledMillis.getOrDefault(promise, Long.MAX_VALUE) <= here.millis()) {
             Stop told = paths.hop(paths.toValue(promise, here), here.machine());
             long closedMillis = paths.toObject(promise, told).getLast().millis();
             slowerCases
