@@ -2,8 +2,16 @@ package dev.vatline.kernel;
 
 /** A packet that may leave once the batch that was sealed with it, and every earlier one, has committed. */
 public sealed interface Output {
-    /** May be lost, duplicated or reordered on its way. */
-    record ForKernel(int peer, byte[] packet) implements Output {}
+    /**
+     * May be lost, duplicated or reordered on its way.
+     *
+     * @param awaited whether the peer will answer it. A bare acknowledgment is not answered.
+     */
+    record ForKernel(int peer, byte[] packet, boolean awaited) implements Output {
+        public ForKernel(int peer, byte[] packet) {
+            this(peer, packet, true);
+        }
+    }
 
     /** Must arrive in order, unless the connection closes. */
     record ForClient(long connection, byte[] packet) implements Output {}

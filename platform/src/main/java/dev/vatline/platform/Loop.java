@@ -27,6 +27,10 @@ public interface Loop {
     /** A clock that never goes back, from an arbitrary start. */
     long steadyNanos();
 
+    default long steadyMillis() {
+        return Math.floorDiv(steadyNanos(), 1_000_000);
+    }
+
     /** Since the epoch. It can jump either way. */
     long wallMillis();
 }

@@ -172,7 +172,7 @@ public final class Machine {
 
     private void release(Output output) {
         switch (output) {
-            case Output.ForKernel(int peer, byte[] packet) -> rig.network.send(id, peer, packet);
+            case Output.ForKernel(int peer, byte[] packet, boolean _) -> rig.network.send(id, peer, packet);
             case Output.ForClient(long connection, byte[] packet) -> {
                 if (connections.containsKey(connection)) {
                     connections.get(connection).receive(packet);

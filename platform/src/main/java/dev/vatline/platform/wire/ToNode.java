@@ -37,7 +37,7 @@ public sealed interface ToNode {
     /** Answered at once, without a commit. A node that has gone silent sends no reset, so this is how a client finds out. */
     record Ping() implements ToNode {}
 
-    /** An operator's request, which needs a token with the right to administer. */
+    /** An operator's request, which needs a token with the right to administer, and a connection that is not attached. */
     record Administer(long id, byte[] request) implements ToNode {}
 
     default byte[] encode() {

@@ -1,0 +1,96 @@
+package dev.vatline.node;
+
+import dev.vatline.kernel.Kernel;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminReply.KernelFailures;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Keeper;
+import dev.vatline.node.drive.KernelDriver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Does this node's part of an operator's request. It is called on the first loop, and may reply on any. */
+final class Clerk {
+    private static final AdminReply NOT_HERE = new AdminReply.Unavailable("this node does not lead");
+
+    private final Node node;
+
+    Clerk(Node node) {
+        this.node = node;
+    }
+
+    void answer(AdminRequest request, Consumer<AdminReply> reply) {
+        switch (request) {
+            case AdminRequest.Status _ ->
+                node.<NodeReport>onEachShard(
+                        (shard, done) -> done.accept(shard.report()),
+                        parts -> reply.accept(new AdminReply.Report(
+                                parts.stream().reduce(NodeReport::plus).orElseThrow())));
+            case AdminRequest.ListFailures _ -> listFailures(reply);
+            case AdminRequest.Retry(int kernel, long failure) ->
+                change(kernel, k -> k.retry(failure), "there is no such failure, or it cannot be retried", reply);
+            case AdminRequest.Dismiss(int kernel, long failure) ->
+                change(kernel, k -> k.dismiss(failure), "there is no such failure", reply);
+            case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
+            case AdminRequest.Amend(Amendment amendment) -> amend(amendment, reply);
+            case AdminRequest.ListTokens _ -> reply.accept(NOT_HERE);
+        }
+    }
+
+    private void listFailures(Consumer<AdminReply> reply) {
+        node.<List<KernelFailures>>onEachShard(
+                (shard, done) -> {
+                    List<KernelFailures> found = new ArrayList<>();
+                    for (KernelDriver driver : shard.drivers()) {
+                        driver.tell(kernel -> found.add(new KernelFailures(driver.id(), kernel.failures())));
+                    }
+                    done.accept(found);
+                },
+                parts -> reply.accept(new AdminReply.Failures(
+                        0, parts.stream().flatMap(List::stream).toList())));
+    }
+
+    private void change(int kernel, Predicate<Kernel> change, String otherwise, Consumer<AdminReply> reply) {
+        Shard shard = node.shardOf(kernel);
+        shard.loop.execute(() -> {
+            Host host = shard.hosts.get(kernel);
+            KernelDriver driver = host == null ? null : host.driver();
+            if (driver != null) {
+                driver.change(
+                        change,
+                        isDone -> reply.accept(isDone ? new AdminReply.Done() : new AdminReply.Refused(otherwise)));
+            } else {
+                reply.accept(NOT_HERE);
+            }
+        });
+    }
+
+    private void overrideGate(int group, Consumer<AdminReply> reply) {
+        Shard shard = node.shardOf(group);
+        shard.loop.execute(() -> {
+            Host host = shard.hosts.get(group);
+            reply.accept(
+                    host != null && host.overrideGate()
+                            ? new AdminReply.Done()
+                            : new AdminReply.Refused(
+                                    "no replica of " + Charter.show(group) + " is waiting at the gate"));
+        });
+    }
+
+    private void amend(Amendment amendment, Consumer<AdminReply> reply) {
+        Keeper keeper = node.steward.keeper();
+        if (keeper == null || !keeper.canJudge(amendment)) {
+            reply.accept(NOT_HERE);
+        } else {
+            keeper.amend(
+                    amendment,
+                    objection -> reply.accept(
+                            objection == null ? new AdminReply.Done() : new AdminReply.Refused(objection)));
+        }
+    }
+}

@@ -1,0 +1,262 @@
+package dev.vatline.node;
+
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.LostHistoryException;
+import dev.vatline.kernel.Output;
+import dev.vatline.log.Leadership;
+import dev.vatline.log.Replica;
+import dev.vatline.log.ReplicaStatus;
+import dev.vatline.log.store.DamageException;
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Keeper;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica on this node, and while it leads, the kernel or the keeper that runs on it. */
+final class Host implements Replica.Listener, KernelDriver.Outlet {
+    private static final Logger LOG = LoggerFactory.getLogger(Host.class);
+
+    /** Longer than a leader that has been replaced takes to find that out. */
+    private static final long REOPEN_AFTER_NANOS = 2_000_000_000L;
+
+    final int group;
+
+    private final Node node;
+    private final Shard shard;
+    private final int self;
+    private final Replica replica;
+    private final Set<ClientPort> waitingClients = new LinkedHashSet<>();
+    private @Nullable Leadership leadership;
+    private @Nullable KernelDriver driver;
+    private @Nullable Keeper keeper;
+    private int term;
+    private String problem = "";
+    private boolean isClosed;
+
+    Host(Node node, Shard shard, int group, long seed) {
+        this.node = node;
+        this.shard = shard;
+        this.group = group;
+        self = node.self.id();
+        replica = Replica.open(
+                new Replica.Identity(group, self, node.self.charter().firstMembers(group), seed),
+                shard.loop,
+                node.machine.storage(),
+                (member, packet) ->
+                        shard.channels.send(member, Lane.REPLICATION, new PeerMessage.Replication(group, packet), true),
+                this,
+                node.machine.logTuning());
+    }
+
+    @Nullable
+    KernelDriver driver() {
+        return driver;
+    }
+
+    @Nullable
+    Keeper keeper() {
+        return keeper;
+    }
+
+    /** It names itself only once it can take packets, so that whoever is told to send them again may do so at once. */
+    PeerMessage.Leader leader() {
+        int leader = replica.leader();
+        return new PeerMessage.Leader(
+                group, leader == self && !isServing() ? ClusterMap.NOBODY : leader, replica.term());
+    }
+
+    void follow(Seat seat) {
+        replica.setMembers(seat.replicas());
+        replica.setPreferredLeader(seat.replicas().getFirst());
+    }
+
+    void receive(int member, byte[] packet) {
+        replica.receive(member, packet);
+    }
+
+    void connectionLost(int member) {
+        replica.connectionLost(member);
+    }
+
+    boolean overrideGate() {
+        boolean wasWaiting = replica.overrideGate();
+        if (wasWaiting) {
+            LOG.warn("An operator let {} go on without the replicas that do not answer", Charter.show(group));
+        }
+        return wasWaiting;
+    }
+
+    /** Joins a client to the kernel or sends it to the leader, now or as soon as an election has ended. */
+    void attach(ClientPort client) {
+        int leader = leader().node();
+        if (driver != null) {
+            client.serve(driver);
+        } else if (!problem.isEmpty() && replica.leader() == self) {
+            client.unavailable(Charter.show(group) + " is not serving: " + problem);
+        } else if (leader != ClusterMap.NOBODY || isClosed) {
+            client.redirect(leader);
+        } else {
+            waitingClients.add(client);
+        }
+    }
+
+    void forget(ClientPort client) {
+        waitingClients.remove(client);
+    }
+
+    /** Tells the keepers when a move is complete, for as long as the map still shows it under way. */
+    void tick() {
+        Seat seat = node.self.charter().seat(group);
+        if (seat == null || seat.leaving().isEmpty() || leadership == null) {
+            return;
+        }
+        if (Set.copyOf(replica.status().voters()).equals(Set.copyOf(seat.replicas()))) {
+            node.shards.getFirst().loop.execute(() -> node.steward.settled(seat));
+        }
+    }
+
+    ReplicaReport report() {
+        ReplicaStatus status = replica.status();
+        return new ReplicaReport(
+                group,
+                status.role(),
+                isServing(),
+                status.term(),
+                problem.isEmpty() ? status.problem() : problem,
+                status.awaited(),
+                status.followers().stream()
+                        .filter(follower -> !follower.isCaughtUp())
+                        .map(ReplicaStatus.Follower::member)
+                        .toList(),
+                status.commitIndex(),
+                status.logBytes(),
+                status.commits(),
+                status.syncs(),
+                driver == null ? null : driver.kernel().census());
+    }
+
+    void handOver(Runnable then) {
+        replica.handOver(then);
+    }
+
+    void close(Runnable then) {
+        isClosed = true;
+        deposed();
+        replica.close(then);
+    }
+
+    void destroy(Runnable then) {
+        LOG.info("Deleting the replica of {}, which has moved away", Charter.show(group));
+        isClosed = true;
+        replica.destroy(then);
+    }
+
+    @Override
+    public void lead(Leadership granted) {
+        if (isClosed) {
+            return;
+        }
+        leadership = granted;
+        term = replica.term();
+        problem = node.steward.lostHistory(group);
+        try {
+            if (!problem.isEmpty()) {
+                LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
+            } else if (group == Charter.KEEPERS) {
+                Tuning tuning = node.tuning;
+                keeper = new Keeper(
+                        granted, shard.loop, node.self, tuning.checkInMillis(), tuning.deadAfterMillis(), node.steward);
+            } else {
+                Kernel kernel = node.opener.open(group, granted.rows(), node.tuning.kernel());
+                driver = new KernelDriver(group, kernel, granted, shard.loop, this);
+            }
+        } catch (RuntimeException | AssertionError e) {
+            failed(e);
+        }
+        if (isServing()) {
+            LOG.info("Leading {} in term {}", Charter.show(group), term);
+        }
+        placeWaitingClients();
+    }
+
+    @Override
+    public void deposed() {
+        if (isServing()) {
+            LOG.info("No longer leading {}", Charter.show(group));
+        }
+        leadership = null;
+        problem = "";
+        stopServing();
+        placeWaitingClients();
+    }
+
+    @Override
+    public void leaderChanged(int leader, int newTerm) {
+        placeWaitingClients();
+    }
+
+    @Override
+    public void send(Output.ForKernel packet) {
+        shard.send(group, term, packet);
+    }
+
+    @Override
+    public void failed(Throwable cause) {
+        stopServing();
+        problem = String.valueOf(cause.getMessage());
+        if (cause instanceof LostHistoryException && replica.status().voters().equals(List.of(self))) {
+            problem = "its only replica has lost history, so its disk is old or empty (" + problem
+                    + "). Stop the node and restore its latest data folder";
+            LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
+            node.steward.recordLostHistory(group, problem);
+            return;
+        }
+        if (cause instanceof LostHistoryException
+                || cause instanceof DamageException
+                || cause instanceof UncheckedIOException) {
+            LOG.warn("Stopped {}: {}", Charter.show(group), problem);
+        } else {
+            LOG.error("Stopped {}, and will start it again from its last commit", Charter.show(group), cause);
+            node.bugs.accept(cause);
+        }
+        Leadership spoiled = leadership;
+        shard.loop.schedule(REOPEN_AFTER_NANOS, () -> {
+            if (spoiled != null && spoiled.equals(leadership)) {
+                replica.handOver(() -> shard.hosts.reopen(this));
+            }
+        });
+    }
+
+    private boolean isServing() {
+        return driver != null || keeper != null;
+    }
+
+    private void stopServing() {
+        KernelDriver stopped = driver;
+        driver = null;
+        if (stopped != null) {
+            stopped.stop();
+        }
+        if (keeper != null) {
+            keeper.stop();
+            keeper = null;
+        }
+    }
+
+    private void placeWaitingClients() {
+        List<ClientPort> waiting = List.copyOf(waitingClients);
+        waitingClients.clear();
+        waiting.forEach(this::attach);
+    }
+}

@@ -1,0 +1,10 @@
+package dev.vatline.node;
+
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.store.Rows;
+
+/** Opens a kernel, with its programs, each time that a replica starts to lead. It is called on that replica's loop. */
+public interface KernelOpener {
+    Kernel open(int id, Rows rows, Settings settings);
+}

@@ -1,0 +1,15 @@
+package dev.vatline.node;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.Storage;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import java.util.List;
+
+/**
+ * Everything outside itself that a node touches, real or simulated.
+ *
+ * @param loops connections must be accepted on the first
+ * @param seed must differ at each start
+ */
+public record Machine(List<Loop> loops, Dialer dialer, Storage storage, LogTuning logTuning, long seed) {}

@@ -1,0 +1,270 @@
+package dev.vatline.node;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.log.Storage;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Keeper;
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.Sender;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's copy of the charter fresh and on disk. The leading keeper announces each version to the nodes that
+ * check in with it. A node that missed one hears of it at its next check-in, or from any peer's hello.
+ */
+final class Steward implements Keeper.Outlet {
+    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+    private static final String CHARTER_FILE = "charter";
+    private static final String LOST_HISTORY_FILE = "lost-history-";
+    private static final long REPEAT_AFTER_MILLIS = 250;
+
+    /** The first check-ins of a large cluster are spread out by this much for each node. */
+    private static final long STAGGER_MILLIS = 5;
+
+    private final Node node;
+    private final Shard shard;
+    private final Loop loop;
+    private final Self self;
+    private final Storage storage;
+
+    /** Why a group must not be served, by its number. Any loop may use it. */
+    private final Map<Integer, String> lostHistories = new ConcurrentHashMap<>();
+
+    private long savedVersion;
+    private long sweptVersion;
+    private long fetchedVersion;
+    private long fetchAgainMillis = Long.MIN_VALUE;
+    private long refreshAgainMillis = Long.MIN_VALUE;
+    private boolean isSaving;
+    private boolean isStopped;
+    private Runnable whenRemoved = () -> {};
+
+    Steward(Node node, Shard shard) {
+        this.node = node;
+        this.shard = shard;
+        loop = shard.loop;
+        self = node.self;
+        storage = node.machine.storage();
+        savedVersion = self.charter().version();
+        for (int group : storage.groups()) {
+            byte[] reason = storage.load(LOST_HISTORY_FILE + group);
+            if (reason != null) {
+                lostHistories.put(group, new String(reason, StandardCharsets.UTF_8));
+            }
+        }
+    }
+
+    /** The saved charter, or the first one if none is saved or its file is damaged. */
+    static Charter load(Storage storage, Charter founding) {
+        byte[] saved = storage.load(CHARTER_FILE);
+        return saved == null ? founding : Charter.decode(saved);
+    }
+
+    void start() {
+        if (self.id() == ClusterMap.NOBODY && !self.wasRemoved()) {
+            LOG.info("{} is not in the cluster's map yet. It waits for `vatline nodes add`", self.name());
+        }
+        loop.schedule(Math.max(0, self.id()) * STAGGER_MILLIS * 1_000_000, this::tick);
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    void whenRemoved(Runnable task) {
+        whenRemoved = task;
+        if (self.wasRemoved()) {
+            task.run();
+        }
+    }
+
+    void received(Sender sender, PeerMessage.ForNode message) {
+        Keeper keeper = keeper();
+        switch (message) {
+            case PeerMessage.Here(long version) -> fetchIfNewer(sender, version);
+            case PeerMessage.Fetch(long version) -> {
+                if (self.charter().version() > version) {
+                    sender.reply(new PeerMessage.CharterCopy(self.charter().encode()));
+                }
+            }
+            case PeerMessage.CharterCopy(byte[] charter) -> offered(charter);
+            case PeerMessage.CheckIn _ -> count(sender, keeper);
+            case PeerMessage.Settled(Seat seat) -> {
+                if (keeper != null) {
+                    keeper.settled(seat);
+                }
+                count(sender, keeper);
+            }
+            case PeerMessage.Counted(long version, long term) -> {
+                shard.routes.heard(Charter.KEEPERS, sender.node(), term);
+                fetchIfNewer(sender, version);
+                sweepIfCurrent(version);
+            }
+            case PeerMessage.Ask(long id, byte[] request) ->
+                node.clerk.answer(
+                        AdminRequest.decode(request),
+                        reply -> sender.reply(new PeerMessage.Answer(id, reply.encode())));
+            case PeerMessage.Answer(long id, byte[] reply) -> node.desk.answered(id, AdminReply.decode(reply));
+        }
+    }
+
+    /** Takes a peer's copy of the charter, if it is newer. */
+    void offered(byte[] bytes) {
+        Charter charter = Charter.decode(bytes);
+        if (charter.fingerprint() != self.charter().fingerprint()) {
+            throw new MalformedException("a charter of another cluster");
+        }
+        adopt(charter);
+    }
+
+    void checkIn() {
+        if (self.id() != ClusterMap.NOBODY && !isStopped) {
+            shard.routes.send(Charter.KEEPERS, new PeerMessage.CheckIn(), true);
+        }
+    }
+
+    /** Checks in early, because something suggests that there is a newer charter. */
+    void refresh() {
+        if (loop.steadyMillis() >= refreshAgainMillis) {
+            refreshAgainMillis = loop.steadyMillis() + REPEAT_AFTER_MILLIS;
+            checkIn();
+        }
+    }
+
+    void settled(Seat seat) {
+        shard.routes.send(Charter.KEEPERS, new PeerMessage.Settled(seat), true);
+    }
+
+    /** Why a group must not be served here, or empty. */
+    String lostHistory(int group) {
+        return lostHistories.getOrDefault(group, "");
+    }
+
+    /** The refusal is saved: after a restart the kernel might run on, past the point where a peer could tell. */
+    void recordLostHistory(int group, String reason) {
+        lostHistories.put(group, reason);
+        loop.execute(() -> loop.offload(
+                () -> storage.save(LOST_HISTORY_FILE + group, reason.getBytes(StandardCharsets.UTF_8)),
+                failure -> warnIfFailed("save a refusal", failure)));
+    }
+
+    @Override
+    public void publish(Charter committed) {
+        adopt(committed);
+        shard.channels.broadcast(new PeerMessage.Here(committed.version()));
+    }
+
+    @Override
+    public void summon(int peer) {
+        shard.channels.send(
+                peer, Lane.LINKS, new PeerMessage.Here(self.charter().version()), true);
+    }
+
+    @Nullable
+    Keeper keeper() {
+        Host host = shard.hosts.get(Charter.KEEPERS);
+        return host == null ? null : host.keeper();
+    }
+
+    private void tick() {
+        if (!isStopped) {
+            loop.schedule(node.tuning.checkInMillis() * 1_000_000, this::tick);
+            checkIn();
+            save();
+        }
+    }
+
+    private void count(Sender sender, @Nullable Keeper keeper) {
+        PeerMessage.Leader leader = shard.hosts.leaderOf(Charter.KEEPERS);
+        if (keeper == null) {
+            sender.reply(leader);
+            sender.reply(new PeerMessage.Here(self.charter().version()));
+        } else {
+            keeper.checkedIn(sender.node());
+            sender.reply(new PeerMessage.Counted(self.charter().version(), leader.term()));
+        }
+    }
+
+    /** Many peers may tell of one version at once, and one copy is enough. */
+    private void fetchIfNewer(Sender sender, long version) {
+        long own = self.charter().version();
+        if (version > own && (version > fetchedVersion || loop.steadyMillis() >= fetchAgainMillis)) {
+            fetchedVersion = version;
+            fetchAgainMillis = loop.steadyMillis() + REPEAT_AFTER_MILLIS;
+            sender.reply(new PeerMessage.Fetch(own));
+        }
+    }
+
+    private void adopt(Charter charter) {
+        if (charter.version() <= self.charter().version() || isStopped) {
+            return;
+        }
+        boolean wasMember = self.id() != ClusterMap.NOBODY;
+        self.adopt(charter);
+        LOG.info("Now at version {} of the cluster's map", charter.version());
+        save();
+        node.shards.forEach(each -> each.loop.execute(each::charterChanged));
+        if (self.wasRemoved()) {
+            whenRemoved.run();
+        } else if (!wasMember) {
+            checkIn();
+        }
+    }
+
+    private void save() {
+        Charter charter = self.charter();
+        if (isSaving || charter.version() == savedVersion) {
+            return;
+        }
+        isSaving = true;
+        loop.offload(() -> storage.save(CHARTER_FILE, charter.encode()), failure -> {
+            isSaving = false;
+            warnIfFailed("save the cluster's map", failure);
+            if (failure == null) {
+                savedVersion = charter.version();
+                save();
+            }
+        });
+    }
+
+    /**
+     * Deletes replicas that have moved away. It waits until the keepers confirm that this charter is the latest, and it is
+     * on disk: an older one might lack a replica that is needed, or bring a deleted one back empty.
+     */
+    private void sweepIfCurrent(long latestVersion) {
+        if (latestVersion != self.charter().version()
+                || latestVersion != savedVersion
+                || latestVersion == sweptVersion) {
+            return;
+        }
+        sweptVersion = latestVersion;
+        List<Integer> groups = new ArrayList<>();
+        loop.offload(() -> groups.addAll(storage.groups()), failure -> {
+            warnIfFailed("list the replicas", failure);
+            for (int group : groups) {
+                Shard owner = node.shardOf(group);
+                owner.loop.execute(() -> owner.hosts.discard(group));
+            }
+        });
+    }
+
+    private static void warnIfFailed(String action, @Nullable RuntimeException failure) {
+        if (failure != null) {
+            LOG.warn("Cannot {}: {}", action, failure.getMessage());
+        }
+    }
+}

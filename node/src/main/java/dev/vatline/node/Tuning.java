@@ -1,0 +1,30 @@
+package dev.vatline.node;
+
+import dev.vatline.kernel.Settings;
+
+/**
+ * What an operator can tune in a node.
+ *
+ * @param checkInMillis how often a node tells the keepers that it is alive, and asks for a newer charter
+ * @param deadAfterMillis how long a node must be absent before its replicas are rebuilt elsewhere
+ * @param warmNodes a cluster of at most this many nodes opens its connections before they are needed
+ * @param secondCopies whether packets between regions may go twice, to hide a lost one
+ * @param maxClients how many clients may be connected to this node at once
+ */
+public record Tuning(
+        Settings kernel,
+        long checkInMillis,
+        long deadAfterMillis,
+        int warmNodes,
+        boolean secondCopies,
+        int maxClients) {
+    public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
+
+    public Tuning with(Settings settings) {
+        return new Tuning(settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients);
+    }
+
+    public Tuning withDeadAfterMillis(long millis) {
+        return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients);
+    }
+}

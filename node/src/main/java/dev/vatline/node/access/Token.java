@@ -1,0 +1,26 @@
+package dev.vatline.node.access;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.session.Principal;
+import dev.vatline.runtime.Grant;
+
+/**
+ * What the cluster knows of one client secret.
+ *
+ * @param name what an operator revokes it by
+ * @param grant tokens with the same holder share their sessions, so one can replace another without a gap
+ */
+public record Token(String name, String digest, Grant grant) {
+    public Principal principal() {
+        return new Principal(grant.holder(), grant.encode());
+    }
+
+    public void write(Encoder out) {
+        out.text(name).text(digest).bytes(grant.encode());
+    }
+
+    public static Token read(Decoder in) {
+        return new Token(in.text(), in.text(), Grant.decode(in.bytes()));
+    }
+}

@@ -1,0 +1,38 @@
+package dev.vatline.node.access;
+
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+
+/** Makes clients' secrets. A cluster keeps only their digests, so neither its disks nor its map can leak one. */
+public final class Tokens {
+    private static final int SECRET_BYTES = 32;
+
+    private Tokens() {}
+
+    public static String generate(SecureRandom random) {
+        byte[] secret = new byte[SECRET_BYTES];
+        random.nextBytes(secret);
+        return "vat_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+    }
+
+    /** SHA-256, in hexadecimal. A secret has 256 random bits, so it needs no salt and no slow hash. */
+    public static String digest(String secret) {
+        return HexFormat.of().formatHex(sha256(secret.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    public static boolean isDigest(String text) {
+        return text.matches("[0-9a-f]{64}");
+    }
+
+    public static byte[] sha256(byte[] bytes) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+}

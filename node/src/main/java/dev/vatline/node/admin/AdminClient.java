@@ -1,0 +1,133 @@
+package dev.vatline.node.admin;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Puts operators' requests to a cluster, trying its addresses in turn. It keeps no connection between requests. */
+public final class AdminClient {
+    private static final Duration USUAL_PATIENCE = Duration.ofSeconds(20);
+    private static final long PAUSE_NANOS = 100_000_000;
+
+    /** A node that is working on a request still answers pings. */
+    private static final long PING_NANOS = 1_500_000_000;
+
+    private final Loop loop;
+    private final Dialer dialer;
+    private final List<Address> addresses;
+    private final String token;
+    private int next;
+
+    public AdminClient(Loop loop, Dialer dialer, List<Address> addresses, String token) {
+        if (addresses.isEmpty()) {
+            throw new IllegalArgumentException("at least one node's address is needed");
+        }
+        this.loop = loop;
+        this.dialer = dialer;
+        this.addresses = List.copyOf(addresses);
+        this.token = token;
+    }
+
+    public CompletableFuture<AdminReply> ask(AdminRequest request) {
+        return ask(request, USUAL_PATIENCE);
+    }
+
+    /**
+     * Any thread may call this. It completes on the loop, and never exceptionally.
+     *
+     * @param patience how long to go on starting new attempts before the reply is {@link AdminReply.Unavailable}
+     */
+    public CompletableFuture<AdminReply> ask(AdminRequest request, Duration patience) {
+        CompletableFuture<AdminReply> result = new CompletableFuture<>();
+        loop.execute(() -> attempt(request, loop.steadyMillis() + patience.toMillis(), result));
+        return result;
+    }
+
+    private void attempt(AdminRequest request, long deadlineMillis, CompletableFuture<AdminReply> result) {
+        Attempt attempt = new Attempt(request, deadlineMillis, result);
+        Connection connection = dialer.dial(attempt.address, loop, attempt);
+        connection.send(new ToNode.Hello(ToNode.VERSION, "", token, Long.MAX_VALUE).encode());
+        loop.schedule(PING_NANOS, () -> attempt.ping(connection));
+    }
+
+    private final class Attempt implements Connection.Listener {
+        private static final int MAX_MISSED_PINGS = 2;
+
+        private final Address address = addresses.get(next);
+        private final AdminRequest request;
+        private final long deadlineMillis;
+        private final CompletableFuture<AdminReply> result;
+        private boolean isWelcomed;
+        private boolean isOver;
+        private int missedPings;
+
+        Attempt(AdminRequest request, long deadlineMillis, CompletableFuture<AdminReply> result) {
+            this.request = request;
+            this.deadlineMillis = deadlineMillis;
+            this.result = result;
+        }
+
+        @Override
+        public void received(Connection connection, byte[] packet) {
+            missedPings = 0;
+            try {
+                switch (FromNode.decode(packet)) {
+                    case FromNode.Welcome _ -> {
+                        isWelcomed = true;
+                        connection.send(new ToNode.Administer(1, request.encode()).encode());
+                    }
+                    case FromNode.Administered answer -> end(connection, AdminReply.decode(answer.reply()));
+                    case FromNode.Refused refused ->
+                        end(
+                                connection,
+                                refused.cause().isFinal()
+                                        ? new AdminReply.Refused(refused.message())
+                                        : new AdminReply.Unavailable(refused.message()));
+                    case FromNode.Pong _, FromNode.MapChanged _, FromNode.Packet _, FromNode.Redirect _ -> {}
+                }
+            } catch (MalformedException e) {
+                closed(connection, "its answer is malformed: " + e.getMessage());
+            }
+        }
+
+        @Override
+        public void closed(Connection connection, String reason) {
+            end(connection, new AdminReply.Unavailable("cannot reach " + address + ": " + reason));
+        }
+
+        void ping(Connection connection) {
+            if (++missedPings > MAX_MISSED_PINGS) {
+                closed(connection, "it does not answer");
+            } else if (!isOver) {
+                if (isWelcomed) {
+                    connection.send(new ToNode.Ping().encode());
+                }
+                loop.schedule(PING_NANOS, () -> ping(connection));
+            }
+        }
+
+        private void end(Connection connection, AdminReply reply) {
+            if (isOver) {
+                return;
+            }
+            isOver = true;
+            connection.close();
+            boolean isUnavailable = reply instanceof AdminReply.Unavailable;
+            if (isUnavailable) {
+                next = (next + 1) % addresses.size();
+            }
+            if (isUnavailable && loop.steadyMillis() < deadlineMillis) {
+                loop.schedule(PAUSE_NANOS, () -> attempt(request, deadlineMillis, result));
+            } else {
+                result.complete(reply);
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package dev.vatline.node.admin;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.node.access.Token;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.List;
+
+/** The answer to an {@link AdminRequest}. */
+public sealed interface AdminReply {
+    /** The change has committed. */
+    record Done() implements AdminReply {}
+
+    /** Asking again will not help. */
+    record Refused(String reason) implements AdminReply {}
+
+    /** No node that could answer did. Asking again may help. */
+    record Unavailable(String reason) implements AdminReply {}
+
+    /** The map of the node that was asked, and the report of each node that answered it. */
+    record Reports(ClusterMap map, Seat keepers, List<NodeReport> nodes) implements AdminReply {
+        /** Whether every kernel has a leader that is running it. */
+        public boolean isServing() {
+            return new Health(this).isServing();
+        }
+    }
+
+    /** One node's part of {@link Reports}. */
+    record Report(NodeReport report) implements AdminReply {}
+
+    /** The failures of one kernel, oldest first. */
+    record KernelFailures(int kernel, List<Unobserved> failures) {
+        private void write(Encoder out) {
+            out.number(kernel).list(failures, (failure, to) -> {
+                to.number(failure.id()).number(failure.timeMillis()).text(failure.vatName());
+                failure.failure().write(to.name(failure.object()));
+            });
+        }
+
+        private static KernelFailures read(Decoder in) {
+            return new KernelFailures(
+                    in.count(),
+                    in.list(from -> new Unobserved(
+                            from.number(), from.number(), from.text(), from.name(), Outcome.readFailure(from))));
+        }
+    }
+
+    /** An entry for each kernel that answered, of the {@code kernelCount} that there are. */
+    record Failures(int kernelCount, List<KernelFailures> kernels) implements AdminReply {}
+
+    record Tokens(List<Token> tokens) implements AdminReply {}
+
+    default byte[] encode() {
+        Encoder out = new Encoder();
+        switch (this) {
+            case Done _ -> out.tag(0);
+            case Refused(String reason) -> out.tag(1).text(reason);
+            case Unavailable(String reason) -> out.tag(2).text(reason);
+            case Reports reports -> {
+                reports.map.write(out.tag(3));
+                reports.keepers.write(out);
+                out.list(reports.nodes, NodeReport::write);
+            }
+            case Report(NodeReport report) -> report.write(out.tag(4));
+            case Failures failures ->
+                out.tag(5).number(failures.kernelCount).list(failures.kernels, KernelFailures::write);
+            case Tokens(List<Token> tokens) -> out.tag(6).list(tokens, Token::write);
+        }
+        return out.finish();
+    }
+
+    static AdminReply decode(byte[] bytes) {
+        return Decoder.whole(bytes, in -> {
+            int tag = in.tag();
+            return switch (tag) {
+                case 0 -> new Done();
+                case 1 -> new Refused(in.text());
+                case 2 -> new Unavailable(in.text());
+                case 3 -> new Reports(ClusterMap.read(in), Seat.read(in), in.list(NodeReport::read));
+                case 4 -> new Report(NodeReport.read(in));
+                case 5 -> new Failures(in.count(), in.list(KernelFailures::read));
+                case 6 -> new Tokens(in.list(Token::read));
+                default -> throw Decoder.unknown("reply to an operator", tag);
+            };
+        });
+    }
+}

@@ -1,0 +1,185 @@
+package dev.vatline.node.admin;
+
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.peer.Channels;
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Takes an operator's request, asks the nodes that can answer it, and puts their answers together. */
+public final class Desk {
+    private static final long PATIENCE_NANOS = 2_000_000_000L;
+    private static final int MAX_REQUESTS = 64;
+
+    /** Asking a thousand nodes at once would be a storm of handshakes on the loop of a kernel. */
+    private static final int MAX_QUESTIONS = 48;
+
+    /** The most failures in one list: the newest of each kernel get an equal share. */
+    private static final int MAX_FAILURES = 10_000;
+
+    /** One request, while its nodes are being asked. */
+    private static final class Round {
+        final byte[] request;
+        final Queue<Integer> unasked;
+        final List<AdminReply> answers = new ArrayList<>();
+        final Consumer<List<AdminReply>> then;
+        int unanswered;
+
+        Round(AdminRequest request, List<Integer> nodes, Consumer<List<AdminReply>> then) {
+            this.request = request.encode();
+            this.unasked = new ArrayDeque<>(nodes);
+            this.then = then;
+        }
+    }
+
+    private record Question(Round round, int node, Loop.Timer timer) {}
+
+    private final Loop loop;
+    private final Self self;
+    private final Channels channels;
+    private final Map<Long, Question> questions = new LinkedHashMap<>();
+    private long lastQuestion;
+    private int rounds;
+
+    /** Questions are numbered from {@code seed}, so that an answer to an earlier process is not taken for one. */
+    public Desk(Loop loop, Self self, Channels channels, long seed) {
+        this.loop = loop;
+        this.self = self;
+        this.channels = channels;
+        lastQuestion = seed >>> 16;
+    }
+
+    public void handle(AdminRequest request, Consumer<AdminReply> reply) {
+        if (rounds >= MAX_REQUESTS) {
+            reply.accept(new AdminReply.Unavailable("too many operators' requests are under way"));
+            return;
+        }
+        switch (request) {
+            case AdminRequest.Status _ -> ask(request, everyone(), this::reports, reply);
+            case AdminRequest.ListFailures _ -> ask(request, everyone(), this::failures, reply);
+            case AdminRequest.Retry retry -> askGroup(request, retry.kernel(), reply);
+            case AdminRequest.Dismiss dismiss -> askGroup(request, dismiss.kernel(), reply);
+            case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
+            case AdminRequest.Amend _ -> askGroup(request, Charter.KEEPERS, reply);
+            case AdminRequest.ListTokens _ ->
+                reply.accept(new AdminReply.Tokens(self.charter().tokens()));
+        }
+    }
+
+    public void answered(long id, AdminReply answer) {
+        finish(id, answer);
+    }
+
+    /** A node that refuses connections need not be waited for. */
+    public void lost(int node) {
+        for (Map.Entry<Long, Question> entry : List.copyOf(questions.entrySet())) {
+            if (entry.getValue().node == node) {
+                finish(entry.getKey(), null);
+            }
+        }
+    }
+
+    private List<Integer> everyone() {
+        return self.map().nodes().stream()
+                .filter(node -> node.standing() != Standing.REMOVED)
+                .map(Member::id)
+                .toList();
+    }
+
+    private void askGroup(AdminRequest request, int group, Consumer<AdminReply> reply) {
+        Seat seat = self.charter().seat(group);
+        if (seat == null) {
+            reply.accept(new AdminReply.Refused("there is no kernel " + group));
+        } else {
+            ask(request, seat.holders(), answers -> best(answers, group), reply);
+        }
+    }
+
+    private void ask(
+            AdminRequest request,
+            List<Integer> nodes,
+            Function<List<AdminReply>, AdminReply> merge,
+            Consumer<AdminReply> reply) {
+        rounds++;
+        advance(new Round(request, nodes, answers -> reply.accept(merge.apply(answers))));
+    }
+
+    private void advance(Round round) {
+        while (round.unanswered < MAX_QUESTIONS && !round.unasked.isEmpty()) {
+            int node = round.unasked.remove();
+            long id = ++lastQuestion;
+            if (channels.send(node, Lane.LINKS, new PeerMessage.Ask(id, round.request), true)) {
+                round.unanswered++;
+                questions.put(id, new Question(round, node, loop.schedule(PATIENCE_NANOS, () -> finish(id, null))));
+            }
+        }
+        if (round.unanswered == 0) {
+            rounds--;
+            round.then.accept(round.answers);
+        }
+    }
+
+    private void finish(long id, @Nullable AdminReply answer) {
+        Question question = questions.remove(id);
+        if (question != null) {
+            question.timer.cancel();
+            question.round.unanswered--;
+            if (answer != null) {
+                question.round.answers.add(answer);
+            }
+            advance(question.round);
+        }
+    }
+
+    private AdminReply reports(List<AdminReply> answers) {
+        List<NodeReport> nodes = new ArrayList<>();
+        for (AdminReply answer : answers) {
+            if (answer instanceof AdminReply.Report(NodeReport report)) {
+                nodes.add(report);
+            }
+        }
+        nodes.sort(Comparator.comparingInt(NodeReport::node));
+        return new AdminReply.Reports(self.map(), self.charter().keepers(), nodes);
+    }
+
+    private AdminReply failures(List<AdminReply> answers) {
+        Map<Integer, AdminReply.KernelFailures> byKernel = new TreeMap<>();
+        for (AdminReply answer : answers) {
+            if (answer instanceof AdminReply.Failures failures) {
+                failures.kernels().forEach(kernel -> byKernel.put(kernel.kernel(), kernel));
+            }
+        }
+        long troubled = byKernel.values().stream()
+                .filter(kernel -> !kernel.failures().isEmpty())
+                .count();
+        int share = (int) Math.max(1, MAX_FAILURES / Math.max(1, troubled));
+        byKernel.replaceAll((id, kernel) -> {
+            int size = kernel.failures().size();
+            return new AdminReply.KernelFailures(id, kernel.failures().subList(Math.max(0, size - share), size));
+        });
+        return new AdminReply.Failures(self.map().kernels().size(), List.copyOf(byKernel.values()));
+    }
+
+    /** Replicas that do not lead have nothing to say, so the one that has is believed. */
+    private static AdminReply best(List<AdminReply> answers, int group) {
+        return answers.stream()
+                .filter(answer -> !(answer instanceof AdminReply.Unavailable))
+                .min(Comparator.comparing(answer -> answer instanceof AdminReply.Refused))
+                .orElse(new AdminReply.Unavailable(Charter.show(group) + " has no leader that is ready"));
+    }
+}

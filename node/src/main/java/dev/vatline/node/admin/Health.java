@@ -1,0 +1,140 @@
+package dev.vatline.node.admin;
+
+import dev.vatline.kernel.Census;
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What the nodes' reports mean for the cluster. */
+public final class Health {
+    /** A group's leader, and what it says. */
+    public record Lead(int node, ReplicaReport report) {}
+
+    private final AdminReply.Reports reports;
+    private final ClusterMap map;
+    private final Map<Integer, NodeReport> byNode = new HashMap<>();
+    private final Map<Integer, Lead> leads = new HashMap<>();
+
+    public Health(AdminReply.Reports reports) {
+        this.reports = reports;
+        map = reports.map();
+        for (NodeReport node : reports.nodes()) {
+            byNode.put(node.node(), node);
+            for (ReplicaReport replica : node.replicas()) {
+                if (replica.isServing()) {
+                    leads.merge(
+                            replica.group(),
+                            new Lead(node.node(), replica),
+                            (one, other) -> one.report.term() >= other.report.term() ? one : other);
+                }
+            }
+        }
+    }
+
+    /** Null if the node did not answer. */
+    public @Nullable NodeReport node(int node) {
+        return byNode.get(node);
+    }
+
+    public @Nullable Lead lead(int group) {
+        return leads.get(group);
+    }
+
+    /** Whether every kernel has a leader that is running it. */
+    public boolean isServing() {
+        return map.kernels().stream().allMatch(seat -> leads.containsKey(seat.kernel()));
+    }
+
+    /** The tables of each kernel that is serving. */
+    public List<Census> censuses() {
+        return map.kernels().stream()
+                .map(seat -> leads.get(seat.kernel()))
+                .filter(Objects::nonNull)
+                .map(lead -> lead.report.census())
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Whether each kernel is led by the node that the map prefers. */
+    public boolean isEven() {
+        return map.kernels().stream().allMatch(seat -> {
+            Lead lead = lead(seat.kernel());
+            return lead != null && lead.node == seat.replicas().getFirst();
+        });
+    }
+
+    /** All that is wrong or unfinished, in words. When there is nothing, any one node may be stopped. */
+    public List<String> problems() {
+        List<String> problems = new ArrayList<>();
+        for (Member node : map.nodes()) {
+            NodeReport report = node(node.id());
+            if (node.standing() == Standing.DRAINING) {
+                problems.add(node.name() + " is being drained");
+            }
+            if (node.standing() != Standing.REMOVED && report == null) {
+                problems.add(node.name() + " does not answer at " + node.address());
+            } else if (report != null && report.mapVersion() != map.version()) {
+                problems.add("%s has version %d of the map, not %d"
+                        .formatted(node.name(), report.mapVersion(), map.version()));
+            }
+        }
+        addProblems(reports.keepers(), problems);
+        map.kernels().forEach(seat -> addProblems(seat, problems));
+        return problems;
+    }
+
+    private void addProblems(Seat seat, List<String> problems) {
+        String group = Charter.show(seat.kernel());
+        Lead lead = lead(seat.kernel());
+        if (lead == null) {
+            problems.add(group + " has no leader");
+        }
+        if (!seat.leaving().isEmpty()) {
+            problems.add("%s is moving from %s to %s".formatted(group, names(seat.leaving()), names(seat.replicas())));
+        }
+        for (int holder : seat.replicas()) {
+            NodeReport node = node(holder);
+            String trouble = node == null ? "" : trouble(seat, node, lead);
+            if (!trouble.isEmpty()) {
+                problems.add("%s on %s %s".formatted(group, names(List.of(holder)), trouble));
+            }
+        }
+    }
+
+    private String trouble(Seat seat, NodeReport node, @Nullable Lead lead) {
+        ReplicaReport replica = node.replicas().stream()
+                .filter(candidate -> candidate.group() == seat.kernel())
+                .findFirst()
+                .orElse(null);
+        if (replica == null) {
+            return "has not started";
+        }
+        if (replica.role() == Role.WAITING) {
+            String waiting = "has restarted, and waits to hear from " + names(replica.awaited());
+            return lead != null ? waiting : waiting + ". If that node is gone for good, see `vatline override --help`";
+        }
+        if (replica.role() == Role.CATCHING_UP || replica.role() == Role.OPENING) {
+            return "is catching up";
+        }
+        if (!replica.problem().isEmpty()) {
+            return "takes no part: " + replica.problem();
+        }
+        return lead != null && lead.report.lagging().contains(node.node()) ? "is behind its leader" : "";
+    }
+
+    private String names(List<Integer> nodes) {
+        return nodes.stream()
+                .map(node -> node < map.nodes().size() ? map.node(node).name() : "node " + node)
+                .collect(Collectors.joining(", "));
+    }
+}

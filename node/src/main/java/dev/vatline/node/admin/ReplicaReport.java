@@ -1,0 +1,82 @@
+package dev.vatline.node.admin;
+
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.platform.wire.ClusterMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node says of one of its replicas.
+ *
+ * @param isServing whether it leads, and its kernel or keeper is running
+ * @param problem why it takes no part, or empty
+ * @param awaited the nodes that it waits for at the gate
+ * @param lagging the followers that are behind or silent, if it leads
+ * @param commits since it was opened, as are {@code syncs}
+ * @param census null unless it is a kernel that is serving
+ */
+public record ReplicaReport(
+        int group,
+        Role role,
+        boolean isServing,
+        int term,
+        String problem,
+        List<Integer> awaited,
+        List<Integer> lagging,
+        long commitIndex,
+        long logBytes,
+        long commits,
+        long syncs,
+        @Nullable Census census) {
+    void write(Encoder out) {
+        out.number(group).text(role.name()).flag(isServing).number(term).text(problem);
+        out.list(awaited, (node, to) -> to.number(node)).list(lagging, (node, to) -> to.number(node));
+        out.number(commitIndex).number(logBytes).number(commits).number(syncs);
+        out.optional(census, ReplicaReport::writeCensus);
+    }
+
+    static ReplicaReport read(Decoder in) {
+        return new ReplicaReport(
+                in.count(),
+                ClusterMap.constant(Role.class, in),
+                in.flag(),
+                in.count(),
+                in.text(),
+                in.list(Decoder::count),
+                in.list(Decoder::count),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.optional(ReplicaReport::readCensus));
+    }
+
+    private static void writeCensus(Census census, Encoder out) {
+        out.number(census.vats()).number(census.sessions()).number(census.objects());
+        out.number(census.places()).number(census.promiseHandles()).number(census.settledPromises());
+        out.number(census.objectHandles()).number(census.tickets()).number(census.seams());
+        out.number(census.continuations()).number(census.heldFrames()).number(census.unacknowledgedFrames());
+        out.number(census.failures()).number(census.anomalies());
+    }
+
+    private static Census readCensus(Decoder in) {
+        return new Census(
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number());
+    }
+}

@@ -1,0 +1,162 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.List;
+import java.util.Optional;
+
+/** Checks that an amendment is safe, and makes it. */
+final class Amender {
+    static final int MAX_TOKENS = 10_000;
+    static final int MAX_NODES = 1 << 15;
+    static final int MAX_TOKEN_BYTES = 4096;
+
+    /** Says why an amendment would be unsafe, or makes no sense. */
+    static final class Objection extends Exception {
+        Objection(String message) {
+            super(message, null, false, false);
+        }
+    }
+
+    private final Draft draft;
+    private final Roll roll;
+
+    private Amender(Draft draft, Roll roll) {
+        this.draft = draft;
+        this.roll = roll;
+    }
+
+    static Charter amend(Charter charter, Amendment amendment, Roll roll) throws Objection {
+        Amender amender = new Amender(new Draft(charter), roll);
+        switch (amendment) {
+            case Amendment.Add add -> amender.add(add.name(), add.region(), add.address());
+            case Amendment.Drain(String name) -> amender.drain(amender.existing(name));
+            case Amendment.Replace replace ->
+                amender.replace(amender.existing(replace.dead()), replace.name(), replace.address());
+            case Amendment.Issue(Token token) -> amender.issue(token);
+            case Amendment.Revoke(String name) -> amender.revoke(name);
+        }
+        return amender.draft.finish();
+    }
+
+    private void add(String name, String region, Address address) throws Objection {
+        requireLabel("a node's name", name);
+        requireLabel("a region's name", region);
+        Optional<Member> known = find(name);
+        if (known.isPresent()) {
+            if (known.get().equals(new Member(known.get().id(), name, region, address, Standing.ACTIVE))) {
+                return;
+            }
+            throw new Objection(
+                    "this cluster has, or once had, another node named %s: choose a new name".formatted(name));
+        }
+        for (Member node : draft.nodes) {
+            boolean inUse = node.standing() == Standing.ACTIVE
+                    || (node.standing() == Standing.DRAINING && roll.isPresent(node.id()));
+            if (inUse && node.address().equals(address)) {
+                throw new Objection("%s is the address of %s".formatted(address, node.name()));
+            }
+        }
+        if (draft.nodes.size() >= MAX_NODES) {
+            throw new Objection("a cluster can have had at most %d nodes".formatted(MAX_NODES));
+        }
+        draft.nodes.add(new Member(draft.nodes.size(), name, region, address, Standing.ACTIVE));
+    }
+
+    private void drain(Member node) throws Objection {
+        if (node.standing() != Standing.ACTIVE) {
+            return;
+        }
+        List<Seat> held = movableSeats(node);
+        List<Member> others = draft.nodes.stream()
+                .filter(other -> other.region().equals(node.region()) && other.id() != node.id())
+                .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
+                .toList();
+        for (Seat seat : held) {
+            if (others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
+                throw new Objection("no other running node in %s can take %s's replica of %s: add a node there first"
+                        .formatted(node.region(), node.name(), Charter.show(seat.kernel())));
+            }
+        }
+        draft.put(node.with(Standing.DRAINING));
+    }
+
+    private void replace(Member dead, String name, Address address) throws Objection {
+        if (dead.standing() == Standing.ACTIVE) {
+            if (roll.isPresent(dead.id())) {
+                throw new Objection(
+                        "%s was heard from moments ago. If it is running, add the new node and then drain it"
+                                .formatted(dead.name()));
+            }
+            movableSeats(dead);
+            draft.put(dead.with(Standing.DRAINING));
+        }
+        add(name, dead.region(), address);
+    }
+
+    /** The groups that a node holds, each of which must be able to agree to let it go. */
+    private List<Seat> movableSeats(Member node) throws Objection {
+        List<Seat> held = draft.seats.stream()
+                .filter(seat -> seat.replicas().contains(node.id()))
+                .toList();
+        for (Seat seat : held) {
+            if (!Planner.canChange(seat, roll)) {
+                throw new Objection(
+                        "%s cannot leave while most replicas of %s are down: there would be nothing safe to copy"
+                                .formatted(node.name(), Charter.show(seat.kernel())));
+            }
+        }
+        return held;
+    }
+
+    private void issue(Token token) throws Objection {
+        requireLabel("a token's name", token.name());
+        requireLabel("a token's holder", token.grant().holder());
+        if (draft.tokens.contains(token)) {
+            return;
+        }
+        if (!Tokens.isDigest(token.digest())) {
+            throw new Objection("a token's digest is 64 hexadecimal digits");
+        }
+        if (token.grant().encode().length > MAX_TOKEN_BYTES) {
+            throw new Objection("a token's names may take at most %d bytes: use prefixes".formatted(MAX_TOKEN_BYTES));
+        }
+        for (Token other : draft.tokens) {
+            if (other.name().equals(token.name()) || other.digest().equals(token.digest())) {
+                throw new Objection("there is already a token named %s".formatted(other.name()));
+            }
+        }
+        if (draft.tokens.size() >= MAX_TOKENS) {
+            throw new Objection("a cluster can have at most %d tokens".formatted(MAX_TOKENS));
+        }
+        draft.tokens.add(token);
+    }
+
+    private void revoke(String name) throws Objection {
+        if (!draft.tokens.removeIf(token -> token.name().equals(name))) {
+            throw new Objection("there is no token named %s".formatted(Labels.printable(name)));
+        }
+        if (draft.tokens.stream().noneMatch(token -> token.grant().administer())) {
+            throw new Objection("%s is the last token that can administer: create another first".formatted(name));
+        }
+    }
+
+    private Member existing(String name) throws Objection {
+        return find(name)
+                .orElseThrow(() -> new Objection("there is no node named %s".formatted(Labels.printable(name))));
+    }
+
+    private Optional<Member> find(String name) {
+        return draft.nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+    }
+
+    private static void requireLabel(String what, String label) throws Objection {
+        if (!Labels.isValid(label)) {
+            throw new Objection("%s must be %s".formatted(what, Labels.RULE));
+        }
+    }
+}

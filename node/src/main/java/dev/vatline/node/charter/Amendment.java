@@ -1,0 +1,53 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.node.access.Token;
+import dev.vatline.platform.Address;
+
+/** A change to the charter that an operator asks for. Each is safe to ask for again when its answer was lost. */
+public sealed interface Amendment {
+    record Add(String name, String region, Address address) implements Amendment {}
+
+    /** Moves a running node's replicas elsewhere, and then removes it. */
+    record Drain(String name) implements Amendment {}
+
+    /** Adds a node in a dead one's region, and removes the dead one once its replicas have been rebuilt. */
+    record Replace(String dead, String name, Address address) implements Amendment {}
+
+    record Issue(Token token) implements Amendment {}
+
+    record Revoke(String name) implements Amendment {}
+
+    default void write(Encoder out) {
+        switch (this) {
+            case Add add -> out.tag(0).text(add.name).text(add.region).text(add.address.toString());
+            case Drain(String name) -> out.tag(1).text(name);
+            case Replace replace ->
+                out.tag(2).text(replace.dead).text(replace.name).text(replace.address.toString());
+            case Issue(Token token) -> token.write(out.tag(3));
+            case Revoke(String name) -> out.tag(4).text(name);
+        }
+    }
+
+    static Amendment read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 -> new Add(in.text(), in.text(), address(in));
+            case 1 -> new Drain(in.text());
+            case 2 -> new Replace(in.text(), in.text(), address(in));
+            case 3 -> new Issue(Token.read(in));
+            case 4 -> new Revoke(in.text());
+            default -> throw Decoder.unknown("amendment", tag);
+        };
+    }
+
+    private static Address address(Decoder in) {
+        try {
+            return Address.parse(in.text());
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException("an address is not host:port");
+        }
+    }
+}

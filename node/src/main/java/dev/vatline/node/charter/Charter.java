@@ -1,0 +1,109 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.node.access.Token;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a cluster has agreed about itself: its map and its tokens. A replicated group of its own, the keepers, decides
+ * each version. Every node has a copy on disk, so no call waits for them.
+ *
+ * <p>A <em>group</em> is one replicated log: a kernel's, under the kernel's number, or the keepers'.
+ *
+ * @param fingerprint of the first version. Nodes that differ in it belong to different clusters.
+ * @param firstMembers the members that each group started with: the keepers', and then each kernel's
+ */
+public record Charter(
+        long fingerprint,
+        Layout layout,
+        ClusterMap map,
+        Seat keepers,
+        List<List<Integer>> firstMembers,
+        List<Token> tokens) {
+    /** The number of the keepers' group. */
+    public static final int KEEPERS = Names.MAX_KERNELS;
+
+    private static final int FORMAT = 1;
+
+    public Charter {
+        firstMembers = List.copyOf(firstMembers);
+        tokens = List.copyOf(tokens);
+    }
+
+    public long version() {
+        return map.version();
+    }
+
+    /** Null for a group that this version does not know. */
+    public @Nullable Seat seat(int group) {
+        if (group == KEEPERS) {
+            return keepers;
+        }
+        return group >= 0 && group < map.kernels().size() ? map.kernel(group) : null;
+    }
+
+    /** Every group: the keepers, and then the kernels. */
+    public List<Seat> seats() {
+        List<Seat> seats = new ArrayList<>(map.kernels().size() + 1);
+        seats.add(keepers);
+        seats.addAll(map.kernels());
+        return seats;
+    }
+
+    public List<Integer> firstMembers(int group) {
+        return firstMembers.get(group == KEEPERS ? 0 : group + 1);
+    }
+
+    /** Digests are compared in no special way: the time that takes tells of a digest, not of a secret. */
+    public @Nullable Token token(String digest) {
+        return tokens.stream()
+                .filter(token -> token.digest().equals(digest))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** A group as operators read it. */
+    public static String show(int group) {
+        return group == KEEPERS ? "the map" : "kernel " + group;
+    }
+
+    public byte[] encode() {
+        Encoder out = new Encoder(1024).tag(FORMAT).number(fingerprint);
+        layout.write(out);
+        map.write(out);
+        keepers.write(out);
+        out.list(firstMembers, (members, to) -> to.list(members, (node, _) -> to.number(node)));
+        return out.list(tokens, Token::write).finish();
+    }
+
+    public static Charter decode(byte[] bytes) {
+        Charter charter = Decoder.whole(bytes, in -> {
+            int format = in.tag();
+            if (format != FORMAT) {
+                throw Decoder.unknown("charter", format);
+            }
+            return new Charter(
+                    in.number(),
+                    Layout.read(in),
+                    ClusterMap.read(in),
+                    Seat.read(in),
+                    in.list(from -> List.copyOf(from.list(Decoder::count))),
+                    in.list(Token::read));
+        });
+        int nodes = charter.map.nodes().size();
+        if (charter.firstMembers.size() != charter.map.kernels().size() + 1
+                || charter.keepers.kernel() != KEEPERS
+                || charter.keepers.replicas().isEmpty()
+                || charter.keepers.holders().stream().anyMatch(node -> node >= nodes)) {
+            throw new MalformedException("the charter's groups do not match its map");
+        }
+        return charter;
+    }
+}

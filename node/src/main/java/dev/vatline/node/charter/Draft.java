@@ -1,0 +1,58 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.node.access.Token;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The next version of a charter, while it is being edited. */
+final class Draft {
+    final Layout layout;
+    final List<Member> nodes;
+
+    /** The keepers' seat, and then each kernel's. */
+    final List<Seat> seats;
+
+    final List<Token> tokens;
+
+    private final Charter base;
+    private final List<List<Integer>> firstMembers;
+
+    Draft(Charter base) {
+        this.base = base;
+        layout = base.layout();
+        nodes = new ArrayList<>(base.map().nodes());
+        seats = base.seats();
+        tokens = new ArrayList<>(base.tokens());
+        firstMembers = new ArrayList<>(base.firstMembers());
+    }
+
+    void put(Seat seat) {
+        seats.set(seat.kernel() == Charter.KEEPERS ? 0 : seat.kernel() + 1, seat);
+    }
+
+    void put(Member node) {
+        nodes.set(node.id(), node);
+    }
+
+    List<Seat> kernels() {
+        return seats.subList(1, seats.size());
+    }
+
+    void addKernel(String region, List<Integer> replicas) {
+        seats.add(new Seat(seats.size() - 1, region, replicas, List.of()));
+        firstMembers.add(List.copyOf(replicas));
+    }
+
+    /** The next version, or the very charter that this began from if nothing differs. */
+    Charter finish() {
+        if (nodes.equals(base.map().nodes()) && seats.equals(base.seats()) && tokens.equals(base.tokens())) {
+            return base;
+        }
+        ClusterMap old = base.map();
+        ClusterMap map = new ClusterMap(old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels());
+        return new Charter(base.fingerprint(), layout, map, seats.getFirst(), firstMembers, tokens);
+    }
+}

@@ -1,0 +1,125 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.runtime.Grant;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Works out a cluster's first charter. Every founder does this alone from the same configuration, so a new cluster
+ * needs no ceremony and no node that must start first.
+ */
+public final class Founding {
+    /** The name of the first token. */
+    public static final String ADMIN = "admin";
+
+    /** A node that a cluster starts with. */
+    public record Founder(String name, String region, Address address) {}
+
+    private final Layout layout;
+    private final List<Member> nodes = new ArrayList<>();
+    private final Map<String, List<Integer>> nodesByRegion = new LinkedHashMap<>();
+
+    private Founding(Layout layout, List<Founder> founders) {
+        this.layout = layout;
+        for (Founder founder : founders) {
+            int id = nodes.size();
+            nodes.add(new Member(id, founder.name, founder.region, founder.address, Standing.ACTIVE));
+            nodesByRegion
+                    .computeIfAbsent(founder.region, _ -> new ArrayList<>())
+                    .add(id);
+        }
+    }
+
+    /**
+     * Nodes are numbered in the order given, and kernel {@code k} is led by node {@code k / kernelsPerNode}.
+     *
+     * @throws IllegalArgumentException if these nodes cannot hold that layout
+     */
+    public static Charter charter(String cluster, Layout layout, String adminTokenDigest, List<Founder> founders) {
+        Founding founding = new Founding(layout, founders);
+        founding.check();
+        List<Seat> seats = founding.seats();
+        Seat keepers = founding.keepers();
+        List<List<Integer>> firstMembers = new ArrayList<>(List.of(keepers.replicas()));
+        seats.forEach(seat -> firstMembers.add(seat.replicas()));
+        ClusterMap map = new ClusterMap(cluster, 1, seats.size(), founding.nodes, seats);
+        List<Token> tokens = List.of(new Token(ADMIN, adminTokenDigest, Grant.everything(ADMIN)));
+        byte[] unsigned = new Charter(0, layout, map, keepers, firstMembers, tokens).encode();
+        long fingerprint = ByteBuffer.wrap(Tokens.sha256(unsigned)).getLong();
+        return new Charter(fingerprint, layout, map, keepers, firstMembers, tokens);
+    }
+
+    private void check() {
+        if (nodes.isEmpty()) {
+            throw new IllegalArgumentException("a cluster needs at least one node");
+        }
+        if ((long) nodes.size() * layout.kernelsPerNode() > Names.MAX_KERNELS) {
+            throw new IllegalArgumentException("a cluster can have at most " + Names.MAX_KERNELS + " kernels");
+        }
+        if (layout.placement() == Placement.SPREAD && nodesByRegion.size() < layout.replicas()) {
+            throw new IllegalArgumentException("replicas that are spread need %d regions, and there are %d"
+                    .formatted(layout.replicas(), nodesByRegion.size()));
+        }
+        nodesByRegion.forEach((region, members) -> {
+            if (members.size() < layout.nodesPerRegion()) {
+                throw new IllegalArgumentException(
+                        "%d replicas need %d nodes in each region, and %s has %d: add nodes, or set replicas = 1"
+                                .formatted(layout.replicas(), layout.nodesPerRegion(), region, members.size()));
+            }
+        });
+    }
+
+    /** Followers are the next nodes of the region, or the nodes of the same rank in the next regions. */
+    private List<Seat> seats() {
+        List<String> regions = List.copyOf(nodesByRegion.keySet());
+        List<Seat> seats = new ArrayList<>();
+        for (Member node : nodes) {
+            int rank = membersOf(node.region()).indexOf(node.id());
+            int regionRank = regions.indexOf(node.region());
+            List<Integer> replicas = new ArrayList<>();
+            for (int step = 0; step < layout.replicas(); step++) {
+                replicas.add(
+                        switch (layout.placement()) {
+                            case REGION -> around(membersOf(node.region()), rank + step);
+                            case SPREAD -> around(membersOf(around(regions, regionRank + step)), rank);
+                        });
+            }
+            for (int i = 0; i < layout.kernelsPerNode(); i++) {
+                seats.add(new Seat(seats.size(), node.region(), replicas, List.of()));
+            }
+        }
+        return seats;
+    }
+
+    /** The keepers are in as many regions as there are, so that the charter outlives any one of three. */
+    private Seat keepers() {
+        List<Integer> keepers = new ArrayList<>();
+        for (int rank = 0; rank < layout.replicas(); rank++) {
+            for (List<Integer> members : nodesByRegion.values()) {
+                if (rank < members.size() && keepers.size() < layout.replicas()) {
+                    keepers.add(members.get(rank));
+                }
+            }
+        }
+        return new Seat(Charter.KEEPERS, nodes.getFirst().region(), keepers, List.of());
+    }
+
+    private List<Integer> membersOf(String region) {
+        return nodesByRegion.getOrDefault(region, List.of());
+    }
+
+    private static <T> T around(List<T> ring, int index) {
+        return ring.get(index % ring.size());
+    }
+}

@@ -1,0 +1,137 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.log.Leadership;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The leader of the keepers' group, and so the only author of new charters. None is published before it commits. */
+public final class Keeper {
+    private static final byte[] ROW = {0};
+    private static final long PLAN_NANOS = 500_000_000;
+
+    private static final int SUMMONS_PER_PLAN = 8;
+
+    /** What a keeper does to the cluster. */
+    public interface Outlet {
+        void publish(Charter committed);
+
+        /** Calls on a node that has not checked in. It may be new, or know only keepers that have since left. */
+        void summon(int node);
+    }
+
+    private final Leadership leadership;
+    private final Loop loop;
+    private final Self self;
+    private final Outlet outlet;
+    private final Roll roll;
+    private final List<Seat> settled = new ArrayList<>();
+    private Charter latest;
+    private int lastSummoned;
+    private Loop.Timer timer;
+
+    public Keeper(
+            Leadership leadership, Loop loop, Self self, long checkInMillis, long deadAfterMillis, Outlet outlet) {
+        this.leadership = leadership;
+        this.loop = loop;
+        this.self = self;
+        this.outlet = outlet;
+        roll = new Roll(loop.steadyMillis(), checkInMillis, deadAfterMillis);
+        byte[] saved = leadership.rows().get(ROW);
+        Charter committed = saved == null ? self.charter() : Charter.decode(saved);
+        latest = committed;
+        timer = loop.schedule(PLAN_NANOS, this::plan);
+        // The last leader may have died between committing a charter and telling anyone.
+        loop.execute(() -> outlet.publish(committed));
+    }
+
+    public void checkedIn(int node) {
+        roll.heard(node, loop.steadyMillis());
+    }
+
+    /** A group's leader says that its members are now those of {@code seat}, so the ones that were leaving may go. */
+    public void settled(Seat seat) {
+        if (seat.equals(latest.seat(seat.kernel())) && !settled.contains(seat)) {
+            settled.add(seat);
+        }
+    }
+
+    /** Whether it has led for long enough to judge an amendment. */
+    public boolean canJudge(Amendment amendment) {
+        refresh();
+        return switch (amendment) {
+            case Amendment.Drain _, Amendment.Replace _ -> roll.isComplete(latest.map());
+            case Amendment.Add _, Amendment.Issue _, Amendment.Revoke _ -> true;
+        };
+    }
+
+    /** Runs {@code then} with an objection, or with null once the amendment has committed. */
+    public void amend(Amendment amendment, Consumer<@Nullable String> then) {
+        refresh();
+        try {
+            commit(Amender.amend(latest, amendment, roll), () -> then.accept(null));
+        } catch (Amender.Objection objection) {
+            then.accept(objection.getMessage());
+        }
+    }
+
+    public void stop() {
+        timer.cancel();
+    }
+
+    private void plan() {
+        timer = loop.schedule(PLAN_NANOS, this::plan);
+        refresh();
+        summonAbsent();
+        if (leadership.isBacklogged() || !roll.isComplete(latest.map())) {
+            return;
+        }
+        Draft draft = new Draft(latest);
+        for (Seat seat : settled) {
+            if (seat.equals(latest.seat(seat.kernel()))) {
+                draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));
+            }
+        }
+        settled.clear();
+        Planner.step(draft, roll);
+        Charter next = draft.finish();
+        if (next.version() > latest.version()) {
+            commit(next, () -> {});
+        }
+    }
+
+    private void summonAbsent() {
+        List<Member> nodes = self.map().nodes();
+        int summoned = 0;
+        for (int i = 0; i < nodes.size() && summoned < SUMMONS_PER_PLAN; i++) {
+            lastSummoned = (lastSummoned + 1) % nodes.size();
+            if (nodes.get(lastSummoned).standing() != Standing.REMOVED && !roll.isPresent(lastSummoned)) {
+                outlet.summon(lastSummoned);
+                summoned++;
+            }
+        }
+    }
+
+    private void refresh() {
+        // Only a lone keeper that lost its disk can be behind the copy that its own node has heard of.
+        if (self.charter().version() > latest.version()) {
+            latest = self.charter();
+        }
+        roll.heard(self.id(), loop.steadyMillis());
+        roll.advance(latest.map(), loop.steadyMillis());
+    }
+
+    private void commit(Charter next, Runnable then) {
+        latest = next;
+        leadership.rows().put(ROW, next.encode());
+        leadership.commit(() -> {
+            outlet.publish(next);
+            then.run();
+        });
+    }
+}

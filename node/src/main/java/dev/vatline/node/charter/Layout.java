@@ -1,0 +1,23 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.platform.wire.ClusterMap;
+
+/** How a cluster spreads its kernels. It is fixed when the cluster is founded. */
+public record Layout(int replicas, Placement placement, int kernelsPerNode) {
+    public static final int MAX_KERNELS_PER_NODE = 64;
+
+    /** How many nodes a region must have to hold a kernel. */
+    int nodesPerRegion() {
+        return placement == Placement.REGION ? replicas : 1;
+    }
+
+    void write(Encoder out) {
+        out.number(replicas).text(placement.name()).number(kernelsPerNode);
+    }
+
+    static Layout read(Decoder in) {
+        return new Layout(in.count(), ClusterMap.constant(Placement.class, in), in.count());
+    }
+}

@@ -1,0 +1,67 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Which nodes the leading keeper hears from. A node's absence counts only while most of its region is present: when a
+ * region is cut off, or the keeper is, nobody has died, and nobody looks dead in the moments after it heals.
+ */
+final class Roll {
+    private static final int MISSED_CHECK_INS = 3;
+
+    private final long startedMillis;
+    private final long silentAfterMillis;
+    private final long deadAfterMillis;
+    private final Map<Integer, Long> heardMillis = new HashMap<>();
+    private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
+    private long nowMillis;
+
+    Roll(long nowMillis, long checkInMillis, long deadAfterMillis) {
+        this.nowMillis = nowMillis;
+        this.startedMillis = nowMillis;
+        this.silentAfterMillis = MISSED_CHECK_INS * checkInMillis;
+        this.deadAfterMillis = deadAfterMillis;
+    }
+
+    void heard(int node, long atMillis) {
+        heardMillis.put(node, atMillis);
+        absentSinceMillis.remove(node);
+    }
+
+    void advance(ClusterMap map, long toMillis) {
+        nowMillis = toMillis;
+        Map<String, Integer> majorityByRegion = new HashMap<>();
+        for (Member node : map.nodes()) {
+            if (node.standing() != Standing.REMOVED) {
+                majorityByRegion.merge(node.region(), isPresent(node.id()) ? 1 : -1, Integer::sum);
+            }
+        }
+        for (Member node : map.nodes()) {
+            if (isPresent(node.id()) || majorityByRegion.getOrDefault(node.region(), 0) <= 0) {
+                absentSinceMillis.remove(node.id());
+            } else {
+                absentSinceMillis.putIfAbsent(node.id(), nowMillis);
+            }
+        }
+    }
+
+    boolean isPresent(int node) {
+        Long heard = heardMillis.get(node);
+        return heard != null && nowMillis - heard <= silentAfterMillis;
+    }
+
+    boolean isDead(int node) {
+        Long since = absentSinceMillis.get(node);
+        return since != null && nowMillis - since >= deadAfterMillis;
+    }
+
+    /** Whether every node that is up has had time to be heard. */
+    boolean isComplete(ClusterMap map) {
+        return nowMillis - startedMillis > silentAfterMillis
+                || map.nodes().stream().allMatch(node -> node.standing() == Standing.REMOVED || isPresent(node.id()));
+    }
+}

@@ -1,0 +1,70 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.runtime.Topology;
+import java.util.List;
+
+/** Who this node is, and the newest charter that it has. One loop changes it, and any thread may read it. */
+public final class Self implements Topology {
+    private record Known(Charter charter, int id, List<String> regions) {}
+
+    private final String name;
+    private volatile Known known;
+
+    public Self(String name, Charter charter) {
+        this.name = name;
+        known = know(name, charter);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    /** This node's number, or {@link ClusterMap#NOBODY} until it has been added and once it has been removed. */
+    public int id() {
+        return known.id;
+    }
+
+    public Charter charter() {
+        return known.charter;
+    }
+
+    public ClusterMap map() {
+        return known.charter.map();
+    }
+
+    public boolean wasRemoved() {
+        return id() == ClusterMap.NOBODY
+                && map().nodes().stream().anyMatch(node -> node.name().equals(name));
+    }
+
+    /** A node's name, also when its number is newer than this charter. */
+    public String nameOf(int node) {
+        List<Member> nodes = map().nodes();
+        return node >= 0 && node < nodes.size() ? nodes.get(node).name() : "node " + node;
+    }
+
+    @Override
+    public int shards() {
+        return map().directoryKernels();
+    }
+
+    @Override
+    public List<String> regions() {
+        return known.regions;
+    }
+
+    public void adopt(Charter charter) {
+        known = know(name, charter);
+    }
+
+    private static Known know(String name, Charter charter) {
+        Member member = charter.map().named(name);
+        return new Known(
+                charter,
+                member == null ? ClusterMap.NOBODY : member.id(),
+                charter.map().kernels().stream().map(Seat::region).toList());
+    }
+}

@@ -1,0 +1,170 @@
+package dev.vatline.node.config;
+
+import dev.vatline.kernel.Settings;
+import dev.vatline.node.Tuning;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.node.charter.Founding.Founder;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.tomlj.Toml;
+import org.tomlj.TomlParseError;
+import org.tomlj.TomlParseResult;
+
+/** Reads a node's TOML file. */
+public final class ConfigFile {
+    private static final int MAX_BYTES = 4 << 20;
+    private static final int MAX_THREADS = 256;
+
+    private ConfigFile() {}
+
+    /** Throws {@link ConfigException} at the first mistake. */
+    public static NodeConfig read(Path file) {
+        Section top = new Section(
+                file,
+                "",
+                0,
+                parse(file),
+                "name",
+                "data",
+                "listen",
+                "region",
+                "threads",
+                "programs",
+                "conditions",
+                "tls",
+                "cluster",
+                "tuning");
+        String name = top.label("name");
+        Charter founding = founding(top);
+        Member founder = founding.map().named(name);
+        if (founder == null && !(top.has("listen") && top.has("region"))) {
+            throw top.mistake(
+                    "name",
+                    "is not among cluster.nodes. If this node joins a running cluster, set listen and region too");
+        }
+        String region = founder == null || top.has("region") ? top.label("region") : founder.region();
+        if (founder != null && !region.equals(founder.region())) {
+            throw top.mistake("region", "differs from " + founder.region() + ", which cluster.nodes gives this node");
+        }
+        int cores = Runtime.getRuntime().availableProcessors();
+        Section tls = top.section("tls", "authority", "certificate", "key");
+        return new NodeConfig(
+                name,
+                region,
+                founder == null || top.has("listen") ? top.address("listen") : founder.address(),
+                top.path("data"),
+                top.number("threads", Math.min(cores, founding.layout().kernelsPerNode()), 1, MAX_THREADS),
+                top.readableFiles("programs"),
+                top.has("conditions") ? top.path("conditions") : null,
+                new NodeConfig.TlsFiles(
+                        tls.readableFile("authority"), tls.readableFile("certificate"), tls.readableFile("key")),
+                founding,
+                tuning(top));
+    }
+
+    private static TomlParseResult parse(Path file) {
+        TomlParseResult result;
+        try {
+            if (Files.size(file) > MAX_BYTES) {
+                throw new ConfigException(file + " is too large for a configuration: the limit is 4 MiB");
+            }
+            String text = Files.readString(file);
+            result = Toml.parse(text.startsWith("\uFEFF") ? text.substring(1) : text);
+        } catch (NoSuchFileException e) {
+            throw new ConfigException(file + " does not exist");
+        } catch (CharacterCodingException e) {
+            throw new ConfigException(file + " is not UTF-8 text, which TOML must be: save it again as UTF-8");
+        } catch (IOException e) {
+            throw new ConfigException(file + " cannot be read: " + e);
+        }
+        if (result.hasErrors()) {
+            TomlParseError error = result.errors().getFirst();
+            throw new ConfigException("%s:%d: this is not valid TOML: %s"
+                    .formatted(file, error.position().line(), Labels.printable(String.valueOf(error.getMessage()))));
+        }
+        return result;
+    }
+
+    private static Charter founding(Section top) {
+        Section cluster = top.section(
+                "cluster", "name", "replicas", "placement", "kernels_per_node", "admin_token_sha256", "nodes");
+        String name = cluster.label("name");
+        Layout layout = new Layout(
+                cluster.number("replicas", 3, 1, 3),
+                cluster.choice("placement", Placement.REGION),
+                cluster.number("kernels_per_node", 1, 1, Layout.MAX_KERNELS_PER_NODE));
+        if (layout.replicas() == 2) {
+            throw cluster.mistake("replicas", "must be 1 or 3: two replicas stop when either does");
+        }
+        String digest = cluster.text("admin_token_sha256").strip().toLowerCase(Locale.ROOT);
+        if (!Tokens.isDigest(digest)) {
+            throw cluster.mistake(
+                    "admin_token_sha256", "must be the 64 hexadecimal digits that `vatline token first` prints");
+        }
+        List<Founder> founders = founders(cluster);
+        try {
+            return Founding.charter(name, layout, digest, founders);
+        } catch (IllegalArgumentException e) {
+            throw cluster.mistake("nodes", "cannot hold this cluster: " + e.getMessage());
+        }
+    }
+
+    private static List<Founder> founders(Section cluster) {
+        List<Founder> founders = new ArrayList<>();
+        Set<Object> taken = new HashSet<>();
+        for (Section node : cluster.sections("nodes", "name", "region", "address")) {
+            Founder founder = new Founder(node.label("name"), node.label("region"), node.address("address"));
+            if (!taken.add(founder.name())) {
+                throw node.mistake("name", "is that of an earlier node");
+            }
+            if (!taken.add(founder.address())) {
+                throw node.mistake("address", "is that of an earlier node");
+            }
+            founders.add(founder);
+        }
+        return founders;
+    }
+
+    private static Tuning tuning(Section top) {
+        Section section = top.section(
+                "tuning",
+                "dead_after",
+                "check_in",
+                "warm_nodes",
+                "second_copies",
+                "max_clients",
+                "cached_rows",
+                "session_lifetime",
+                "lasting_session_lifetime",
+                "idempotency_lifetime");
+        Tuning usual = Tuning.DEFAULT;
+        Settings kernel = usual.kernel();
+        return new Tuning(
+                new Settings(
+                        section.number("cached_rows", kernel.cachedRows(), 100, Integer.MAX_VALUE),
+                        kernel.lazyMillis(),
+                        kernel.resendMillis(),
+                        section.millis("session_lifetime", kernel.sessionMillis(), 1000),
+                        section.millis("lasting_session_lifetime", kernel.lastingSessionMillis(), 1000),
+                        section.millis("idempotency_lifetime", kernel.idempotencyMillis(), 1000)),
+                section.millis("check_in", usual.checkInMillis(), 100),
+                section.millis("dead_after", usual.deadAfterMillis(), 1000),
+                section.number("warm_nodes", usual.warmNodes(), 0, Integer.MAX_VALUE),
+                section.flag("second_copies", usual.secondCopies()),
+                section.number("max_clients", usual.maxClients(), 1, Integer.MAX_VALUE));
+    }
+}

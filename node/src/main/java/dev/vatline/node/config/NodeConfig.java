@@ -1,0 +1,30 @@
+package dev.vatline.node.config;
+
+import dev.vatline.node.Tuning;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.Address;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's configuration file, checked. Every path is absolute.
+ *
+ * @param programs jars of programs to have built in, beside those that are deployed
+ * @param conditions a file of delays, losses and partitions to inject
+ * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
+ */
+public record NodeConfig(
+        String name,
+        String region,
+        Address listen,
+        Path data,
+        int threads,
+        List<Path> programs,
+        @Nullable Path conditions,
+        TlsFiles tls,
+        Charter founding,
+        Tuning tuning) {
+    /** The cluster authority's certificate, and this node's own certificate and key. */
+    public record TlsFiles(Path authority, Path certificate, Path key) {}
+}

@@ -1,0 +1,205 @@
+package dev.vatline.node.config;
+
+import dev.vatline.node.charter.Labels;
+import dev.vatline.platform.Address;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.tomlj.Toml;
+import org.tomlj.TomlArray;
+import org.tomlj.TomlPosition;
+import org.tomlj.TomlTable;
+
+/** One table of a TOML file. Whatever is wrong in it is reported with its key and line. */
+final class Section {
+    private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}) ?(ms|s|m|h|d)");
+
+    private final Path file;
+    private final String prefix;
+    private final int line;
+    private final TomlTable table;
+
+    /** Refuses any key but {@code keys}, so that a misspelt one is never taken for one that was left out. */
+    Section(Path file, String prefix, int line, TomlTable table, String... keys) {
+        this.file = file;
+        this.prefix = prefix;
+        this.line = line;
+        this.table = table;
+        Set<String> known = Set.of(keys);
+        for (String key : table.keySet()) {
+            if (!known.contains(key)) {
+                throw mistake(key, "is not a setting. The settings here are " + String.join(", ", keys));
+            }
+        }
+    }
+
+    boolean has(String key) {
+        return table.contains(List.of(key));
+    }
+
+    /** A table that is left out is an empty one. */
+    Section section(String key, String... keys) {
+        TomlTable inner = has(key) ? value(key, TomlTable.class, "a table") : Toml.parse("");
+        return new Section(file, prefix + key + ".", lineOf(key), inner, keys);
+    }
+
+    List<Section> sections(String key, String... keys) {
+        List<Section> sections = new ArrayList<>();
+        TomlArray array = value(key, TomlArray.class, "a list of tables");
+        for (int i = 0; i < array.size(); i++) {
+            if (!(array.get(i) instanceof TomlTable inner)) {
+                throw mistake(key, "must be a list of tables");
+            }
+            int firstLine = inner.keySet().stream()
+                    .mapToInt(first -> lineOf(inner.inputPositionOf(List.of(first)), 0))
+                    .min()
+                    .orElse(lineOf(key));
+            sections.add(new Section(file, prefix + key + ".", firstLine, inner, keys));
+        }
+        return sections;
+    }
+
+    String text(String key) {
+        return value(key, String.class, "text in quotes");
+    }
+
+    String label(String key) {
+        String label = text(key);
+        if (!Labels.isValid(label)) {
+            throw mistake(key, "must be " + Labels.RULE);
+        }
+        return label;
+    }
+
+    Address address(String key) {
+        try {
+            return Address.parse(text(key).strip());
+        } catch (IllegalArgumentException e) {
+            throw mistake(key, "must be \"host:port\", with a port from 1 to 65535");
+        }
+    }
+
+    boolean flag(String key, boolean absent) {
+        return has(key) ? value(key, Boolean.class, "true or false") : absent;
+    }
+
+    int number(String key, int absent, int lowest, int highest) {
+        if (!has(key)) {
+            return absent;
+        }
+        long number = value(key, Long.class, "a whole number");
+        if (number < lowest || number > highest) {
+            throw mistake(key, "must be from %d to %d, not %d".formatted(lowest, highest, number));
+        }
+        return (int) number;
+    }
+
+    long millis(String key, long absent, long lowest) {
+        if (!has(key)) {
+            return absent;
+        }
+        String expected = "a time in quotes, such as \"250ms\", \"30s\", \"10m\", \"2h\" or \"7d\"";
+        Matcher parts = DURATION.matcher(value(key, String.class, expected).strip());
+        if (!parts.matches()) {
+            throw mistake(key, "must be " + expected);
+        }
+        Duration unit = switch (parts.group(2)) {
+            case "ms" -> Duration.ofMillis(1);
+            case "s" -> Duration.ofSeconds(1);
+            case "m" -> Duration.ofMinutes(1);
+            case "h" -> Duration.ofHours(1);
+            default -> Duration.ofDays(1);
+        };
+        long millis = unit.toMillis() * Long.parseLong(parts.group(1));
+        if (millis < lowest || millis > Duration.ofDays(3650).toMillis()) {
+            throw mistake(key, "must be from " + lowest + "ms to 3650d");
+        }
+        return millis;
+    }
+
+    <E extends Enum<E>> E choice(String key, E absent) {
+        if (!has(key)) {
+            return absent;
+        }
+        List<String> names = new ArrayList<>();
+        for (E constant : absent.getDeclaringClass().getEnumConstants()) {
+            if (constant.name().equalsIgnoreCase(text(key).strip())) {
+                return constant;
+            }
+            names.add('"' + constant.name().toLowerCase(Locale.ROOT) + '"');
+        }
+        throw mistake(key, "must be " + String.join(" or ", names));
+    }
+
+    /** Relative to the folder of the file. */
+    Path path(String key) {
+        return resolve(key, text(key));
+    }
+
+    Path readableFile(String key) {
+        return readable(key, path(key));
+    }
+
+    List<Path> readableFiles(String key) {
+        List<Path> files = new ArrayList<>();
+        for (Object item :
+                has(key) ? value(key, TomlArray.class, "a list of paths").toList() : List.of()) {
+            if (!(item instanceof String name)) {
+                throw mistake(key, "must be a list of paths in quotes");
+            }
+            files.add(readable(key, resolve(key, name)));
+        }
+        return files;
+    }
+
+    ConfigException mistake(String key, String what) {
+        int at = lineOf(key);
+        return new ConfigException(
+                "%s%s: %s %s".formatted(file, at == 0 ? "" : ":" + at, Labels.printable(prefix + key), what));
+    }
+
+    private Path resolve(String key, String name) {
+        if (name.isBlank()) {
+            throw mistake(key, "must be a path, and is empty");
+        }
+        try {
+            return file.toAbsolutePath().resolveSibling(name).normalize();
+        } catch (InvalidPathException e) {
+            throw mistake(key, "must be a path: " + e.getReason());
+        }
+    }
+
+    private Path readable(String key, Path path) {
+        if (!Files.isRegularFile(path) || !Files.isReadable(path)) {
+            throw mistake(key, "names " + Labels.printable(path.toString()) + ", which is not a readable file");
+        }
+        return path;
+    }
+
+    private <T> T value(String key, Class<T> type, String expected) {
+        Object value = table.get(List.of(key));
+        if (value == null) {
+            throw mistake(key, "is missing: it must be " + expected);
+        }
+        if (!type.isInstance(value)) {
+            throw mistake(key, "must be " + expected);
+        }
+        return type.cast(value);
+    }
+
+    private int lineOf(String key) {
+        return lineOf(table.inputPositionOf(List.of(key)), line);
+    }
+
+    private static int lineOf(@Nullable TomlPosition position, int absent) {
+        return position == null ? absent : position.line();
+    }
+}

@@ -1,0 +1,286 @@
+package dev.vatline.node.drive;
+
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Output;
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.kernel.session.Principal;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.log.Leadership;
+import dev.vatline.platform.Loop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one kernel for as long as its replica leads. This is the only way out of a kernel, and it keeps one rule: nothing
+ * leaves before the batch that made it has committed.
+ *
+ * <p>Input is handed over as it arrives, and one step follows when the loop has nothing more to read. So a lone call is
+ * sealed at once, and batches grow by themselves under load.
+ */
+public final class KernelDriver {
+    /** Turns in one step. The loop's other kernels and sockets get their turn between steps. */
+    private static final int STEP_BUDGET = 512;
+
+    /** With this many batches committing, the next waits a little, and so gathers more. */
+    private static final int EAGER_COMMITS = 2;
+
+    private static final long GATHER_NANOS = 1_000_000;
+
+    /** The wall clock can jump, so no sleep is longer. */
+    private static final long MAX_SLEEP_MILLIS = 1_000;
+
+    /** How much input may wait in memory for a log that is not keeping up. */
+    private static final long MAX_UNSEALED_BYTES = 64 << 20;
+
+    /** Where a kernel's packets and its failure go. */
+    public interface Outlet {
+        void send(Output.ForKernel packet);
+
+        /** The kernel threw, and the driver has stopped. Its uncommitted rows must be dropped. */
+        void failed(Throwable cause);
+    }
+
+    /** One client's connection. */
+    public interface Client {
+        void deliver(byte[] packet);
+
+        /** This kernel no longer runs here. */
+        void detached();
+    }
+
+    private final int id;
+    private final Kernel kernel;
+    private final Leadership leadership;
+    private final Loop loop;
+    private final Outlet outlet;
+    private final Map<Long, Client> clients = new LinkedHashMap<>();
+    private final Runnable step = this::step;
+    private List<Runnable> afterNextSeal = new ArrayList<>();
+    private long lastConnection;
+    private long unsealedBytes;
+    private long sealedNanos;
+    private int committing;
+    private boolean isStepQueued;
+    private boolean isWaitingForLog;
+    private boolean isStopped;
+    private Loop.@Nullable Timer alarm;
+    private long alarmNanos;
+
+    public KernelDriver(int id, Kernel kernel, Leadership leadership, Loop loop, Outlet outlet) {
+        this.id = id;
+        this.kernel = kernel;
+        this.leadership = leadership;
+        this.loop = loop;
+        this.outlet = outlet;
+        queueStep();
+    }
+
+    public int id() {
+        return id;
+    }
+
+    /** For reading only, on this driver's loop. */
+    public Kernel kernel() {
+        return kernel;
+    }
+
+    public Rows rows() {
+        return leadership.rows();
+    }
+
+    /** Whether no step is due and nothing is waiting to commit. */
+    public boolean isIdle() {
+        return !isStepQueued && !isWaitingForLog && committing == 0;
+    }
+
+    /** Whether more input can be taken. A link's packet that is not taken is sent again. */
+    public boolean hasRoom() {
+        return unsealedBytes < MAX_UNSEALED_BYTES;
+    }
+
+    /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
+    public void receive(int peer, byte[] packet) {
+        take(packet, _ -> kernel.receive(peer, packet));
+    }
+
+    public void routeChanged(int peer) {
+        tell(_ -> kernel.routeChanged(peer));
+    }
+
+    /** Returns the connection's number. */
+    public long connect(Client client, Principal principal) {
+        long connection = ++lastConnection;
+        clients.put(connection, client);
+        tell(_ -> kernel.clientConnected(connection, principal));
+        return connection;
+    }
+
+    /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
+    public void receiveFromClient(long connection, byte[] packet) {
+        take(packet, _ -> kernel.receiveFromClient(connection, packet));
+    }
+
+    public void disconnect(long connection) {
+        if (clients.remove(connection) != null) {
+            tell(_ -> kernel.clientDisconnected(connection));
+        }
+    }
+
+    /** Makes an operator's change, and gives its result to {@code then} once it has committed. */
+    public void change(Predicate<Kernel> change, Consumer<Boolean> then) {
+        tell(_ -> {
+            boolean result = change.test(kernel);
+            afterNextSeal.add(() -> then.accept(result));
+        });
+    }
+
+    /** Drops the kernel. Nothing more leaves it, even if its batch commits. */
+    public void stop() {
+        isStopped = true;
+        if (alarm != null) {
+            alarm.cancel();
+        }
+        List<Client> detached = List.copyOf(clients.values());
+        clients.clear();
+        detached.forEach(Client::detached);
+    }
+
+    private void take(byte[] packet, Consumer<Kernel> input) {
+        try {
+            hand(input);
+            unsealedBytes += packet.length;
+        } catch (MalformedException e) {
+            throw e;
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            fail(e);
+        }
+    }
+
+    /** Uses the kernel. If it throws, the driver stops and its outlet is told. */
+    public void tell(Consumer<Kernel> input) {
+        try {
+            hand(input);
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            fail(e);
+        }
+    }
+
+    private void hand(Consumer<Kernel> input) {
+        if (!isStopped) {
+            kernel.setTime(loop.wallMillis(), loop.steadyMillis());
+            input.accept(kernel);
+            queueStep();
+        }
+    }
+
+    private void queueStep() {
+        if (!isStepQueued) {
+            isStepQueued = true;
+            loop.execute(step);
+        }
+    }
+
+    private void step() {
+        isStepQueued = false;
+        if (isStopped) {
+            return;
+        }
+        try {
+            isWaitingForLog = leadership.isBacklogged();
+            if (isWaitingForLog) {
+                // A commit wakes it too, but a checkpoint that is catching up says nothing.
+                wakeWithin(10 * GATHER_NANOS);
+            } else {
+                advance();
+            }
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            fail(e);
+        }
+    }
+
+    private void advance() {
+        kernel.setTime(loop.wallMillis(), loop.steadyMillis());
+        boolean hasMoreWork = kernel.work(STEP_BUDGET);
+        if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !hasRoom()) {
+            long gatherNanos = sealedNanos + GATHER_NANOS - loop.steadyNanos();
+            isWaitingForLog = committing >= EAGER_COMMITS && gatherNanos > 0;
+            if (isWaitingForLog) {
+                wakeWithin(gatherNanos);
+            } else {
+                seal();
+            }
+        }
+        if (hasMoreWork) {
+            queueStep();
+        } else if (!isWaitingForLog) {
+            long dueMillis = kernel.millisUntilDue();
+            if (dueMillis != Long.MAX_VALUE) {
+                wakeWithin(Math.clamp(dueMillis, 1, MAX_SLEEP_MILLIS) * 1_000_000);
+            }
+        }
+    }
+
+    private void seal() {
+        List<Output> outputs = kernel.seal();
+        List<Runnable> waiting = List.of();
+        if (!afterNextSeal.isEmpty()) {
+            waiting = afterNextSeal;
+            afterNextSeal = new ArrayList<>();
+        }
+        List<Runnable> then = waiting;
+        unsealedBytes = 0;
+        sealedNanos = loop.steadyNanos();
+        committing++;
+        leadership.commit(() -> release(outputs, then));
+    }
+
+    private void release(List<Output> outputs, List<Runnable> then) {
+        committing--;
+        if (isStopped) {
+            return;
+        }
+        for (Output output : outputs) {
+            switch (output) {
+                case Output.ForKernel packet -> outlet.send(packet);
+                case Output.ForClient packet -> {
+                    Client client = clients.get(packet.connection());
+                    if (client != null) {
+                        client.deliver(packet.packet());
+                    }
+                }
+            }
+        }
+        then.forEach(Runnable::run);
+        if (isWaitingForLog) {
+            queueStep();
+        }
+    }
+
+    /** An alarm that rings too early costs one empty step, which is cheaper than moving it after every step. */
+    private void wakeWithin(long delayNanos) {
+        long dueNanos = loop.steadyNanos() + delayNanos;
+        if (alarm != null && alarmNanos - dueNanos <= 0) {
+            return;
+        }
+        if (alarm != null) {
+            alarm.cancel();
+        }
+        alarmNanos = dueNanos;
+        alarm = loop.schedule(delayNanos, () -> {
+            alarm = null;
+            queueStep();
+        });
+    }
+
+    private void fail(Throwable cause) {
+        if (!isStopped) {
+            stop();
+            outlet.failed(cause);
+        }
+    }
+}

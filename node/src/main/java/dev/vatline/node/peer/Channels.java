@@ -1,0 +1,274 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Self;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One loop's ways to other nodes. A connection is opened when something is first sent, and is used in both directions.
+ * An idle one carries nothing and has no timer. What a node sends to itself never leaves the process.
+ */
+public final class Channels {
+    private static final Logger LOG = LoggerFactory.getLogger(Channels.class);
+    private static final long CHECK_NANOS = 500_000_000;
+    private static final long FIRST_RETRY_MILLIS = 25;
+    private static final long LAST_RETRY_MILLIS = 800;
+    private static final long STALE_DIAL_MILLIS = 1_000;
+
+    /** Hears of what happens to the channels, on their loop. */
+    public interface Events {
+        void received(Sender sender, PeerMessage message);
+
+        /** A connection has closed, or could not be made. What was sent on it may not have arrived. */
+        void lost(int node, Lane lane);
+    }
+
+    /** The way to one node on one lane. */
+    private static final class Channel {
+        @Nullable
+        Line line;
+
+        int failures;
+        long retryAtMillis = Long.MIN_VALUE;
+        String complaint = "";
+    }
+
+    /** A peer has one connection here for each of its loops and lanes, so a new one replaces the last. */
+    private record Origin(int node, Lane lane, int loop) {}
+
+    final Loop loop;
+
+    private final int loopNumber;
+    private final Self self;
+    private final Dialer dialer;
+    private final Events events;
+    private final Sender local = new Local();
+    private final Map<Integer, Channel> channels = new LinkedHashMap<>();
+    private final Map<Origin, Line> accepted = new LinkedHashMap<>();
+    private final Set<Line> open = new LinkedHashSet<>();
+    private final Set<Line> watched = new LinkedHashSet<>();
+    private boolean isCheckScheduled;
+    private boolean isStopped;
+    private long packetsSent;
+
+    public Channels(Loop loop, int loopNumber, Self self, Dialer dialer, Events events) {
+        this.loop = loop;
+        this.loopNumber = loopNumber;
+        this.self = self;
+        this.dialer = dialer;
+        this.events = events;
+    }
+
+    /**
+     * Never blocks. Returns false if the message was dropped.
+     *
+     * @param isAwaited whether the node will answer, so that silence is a sign of trouble
+     */
+    public boolean send(int node, Lane lane, PeerMessage message, boolean isAwaited) {
+        if (node == self.id()) {
+            local.reply(message);
+            return true;
+        }
+        Line line = line(node, lane);
+        packetsSent++;
+        return line != null && line.send(message.encode(), isAwaited);
+    }
+
+    public long packetsSent() {
+        return packetsSent;
+    }
+
+    public int connections() {
+        return open.size();
+    }
+
+    /** Starts to connect if need be, and returns whether a packet would leave at once. */
+    public boolean warm(int node, Lane lane) {
+        Line line = node == self.id() ? null : line(node, lane);
+        return line != null && line.isAnswered();
+    }
+
+    /** Sends to every node that this loop is connected to. */
+    public void broadcast(PeerMessage message) {
+        byte[] packet = message.encode();
+        for (Line line : List.copyOf(open)) {
+            if (line.lane == Lane.LINKS) {
+                line.send(packet, false);
+            }
+        }
+    }
+
+    /** Closes the connections of nodes that have been removed. */
+    public void charterChanged() {
+        for (Line line : List.copyOf(open)) {
+            if (member(line.node()) == null) {
+                line.send(here().encode(), false);
+                line.close("it has been removed");
+            }
+        }
+    }
+
+    public void stop() {
+        isStopped = true;
+        List.copyOf(open).forEach(line -> line.close("this node is stopping"));
+    }
+
+    /** The listener for a connection that another node opened. Any loop may call this. */
+    Connection.Listener accept(Connection connection, int node, PeerMessage.Hello hello) {
+        Line line = new Line(this, node, hello.lane(), false, _ -> connection);
+        loop.execute(() -> adopt(line, new Origin(node, hello.lane(), hello.loop())));
+        return line;
+    }
+
+    PeerMessage.Here here() {
+        return new PeerMessage.Here(self.charter().version());
+    }
+
+    void received(Line line, PeerMessage message) {
+        events.received(line, message);
+    }
+
+    void answered(Line line) {
+        Channel channel = channel(line.node(), line.lane);
+        if (!channel.complaint.isEmpty() && member(line.node()) != null) {
+            LOG.info("Connected to {} again", self.nameOf(line.node()));
+        }
+        channel.failures = 0;
+        channel.complaint = "";
+    }
+
+    void closed(Line line, String reason) {
+        open.remove(line);
+        if (!line.isDialled) {
+            accepted.values().remove(line);
+        }
+        Channel channel = channel(line.node(), line.lane);
+        if (isStopped || !line.equals(channel.line)) {
+            return;
+        }
+        channel.line = null;
+        long waitMillis = Math.min(LAST_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(channel.failures++, 16));
+        channel.retryAtMillis = loop.steadyMillis() + waitMillis;
+        if (!line.isAnswered() && !reason.equals(channel.complaint) && line.lane != Lane.COPIES) {
+            channel.complaint = reason;
+            LOG.warn("Cannot reach {}: {}", self.nameOf(line.node()), reason);
+        }
+        events.lost(line.node(), line.lane);
+    }
+
+    void watch(Line line) {
+        watched.add(line);
+        if (!isCheckScheduled) {
+            isCheckScheduled = true;
+            loop.schedule(CHECK_NANOS, this::check);
+        }
+    }
+
+    private void check() {
+        isCheckScheduled = false;
+        List<Line> lines = List.copyOf(watched);
+        watched.clear();
+        for (Line line : lines) {
+            if (line.check(loop.steadyMillis())) {
+                watch(line);
+            }
+        }
+    }
+
+    /** A working line is never swapped for another, since packets could then overtake each other. */
+    private void adopt(Line line, Origin origin) {
+        if (isStopped) {
+            line.close("this node is stopping");
+            return;
+        }
+        open.add(line);
+        Line earlier = accepted.put(origin, line);
+        if (earlier != null) {
+            earlier.close("it has connected again");
+        }
+        Channel channel = channel(line.node(), line.lane);
+        Line current = channel.line;
+        if (current != null && !current.isAnswered() && line.openedMillis - current.openedMillis > STALE_DIAL_MILLIS) {
+            current.close("it connected first");
+        }
+        if (channel.line == null) {
+            channel.line = line;
+            answered(line);
+        }
+    }
+
+    private @Nullable Line line(int node, Lane lane) {
+        Channel channel = channel(node, lane);
+        if (channel.line == null
+                && !isStopped
+                && self.id() != ClusterMap.NOBODY
+                && loop.steadyMillis() >= channel.retryAtMillis) {
+            Member member = member(node);
+            if (member != null) {
+                channel.line = dial(member, lane);
+            }
+        }
+        return channel.line;
+    }
+
+    private Line dial(Member member, Lane lane) {
+        Charter charter = self.charter();
+        PeerMessage hello = new PeerMessage.Hello(
+                PeerMessage.VERSION,
+                charter.fingerprint(),
+                charter.map().cluster(),
+                member.name(),
+                charter.version(),
+                loopNumber,
+                lane);
+        Line line = new Line(this, member.id(), lane, true, listener -> dialer.dial(member.address(), loop, listener));
+        open.add(line);
+        line.send(hello.encode(), true);
+        return line;
+    }
+
+    private Channel channel(int node, Lane lane) {
+        int number = switch (lane) {
+            case REPLICATION -> 0;
+            case LINKS -> 1;
+            case COPIES -> 2;
+        };
+        return channels.computeIfAbsent(3 * node + number, _ -> new Channel());
+    }
+
+    private @Nullable Member member(int node) {
+        List<Member> nodes = self.map().nodes();
+        Member member = node >= 0 && node < nodes.size() ? nodes.get(node) : null;
+        return member == null || member.standing() == ClusterMap.Standing.REMOVED ? null : member;
+    }
+
+    /** This loop, as the sender of what it sends to its own node. */
+    private final class Local implements Sender {
+        @Override
+        public int node() {
+            return self.id();
+        }
+
+        @Override
+        public void reply(PeerMessage message) {
+            loop.execute(() -> events.received(this, message));
+        }
+
+        @Override
+        public void reject(String reason) {
+            throw new IllegalStateException("this node sent itself something malformed: " + reason);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.peer.PeerMessage.LinkPacket;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Hides a packet that is lost between regions. On a quiet connection TCP needs 200 ms or more to notice, so the same
+ * packet also goes over a second connection, and the receiver takes whichever comes first.
+ *
+ * <p>Copies double the packets, and at scale packets are the cost. So only a few links send them always. When those show
+ * one copy arriving long after the other, the path is losing packets, and for a while every link sends them.
+ */
+public final class Copies {
+    private static final int SAMPLED_NODES = 8;
+    private static final int MAX_PACKET_BYTES = 16 << 10;
+
+    /** On a connection busier than this, the packets behind a lost one let TCP notice by itself. */
+    private static final int MAX_COPIES_PER_SECOND = 2_000;
+
+    private static final long LATE_MILLIS = 60;
+    private static final long LOSSY_MILLIS = 60_000;
+
+    /** A twin that has not come in this time is no longer expected. */
+    private static final long FORGET_MILLIS = 3_000;
+
+    /** One direction between two kernels. */
+    private static final class Flow {
+        long term;
+        long serial;
+        long takenMillis;
+        long timedSerial;
+        long timedMillis;
+    }
+
+    private final Loop loop;
+    private final Self self;
+    private final Channels channels;
+    private final boolean isEnabled;
+    private final Map<Integer, Flow> outgoing = new HashMap<>();
+    private final Map<Integer, Flow> incoming = new HashMap<>();
+    private final Set<Integer> sampled = new HashSet<>();
+    private long lossyUntilMillis = Long.MIN_VALUE;
+    private long second;
+    private int copiesThisSecond;
+
+    public Copies(Loop loop, Self self, Channels channels, boolean isEnabled) {
+        this.loop = loop;
+        this.self = self;
+        this.channels = channels;
+        this.isEnabled = isEnabled;
+    }
+
+    /** The serial for a packet that awaits an answer, or zero if packets to this node are never copied. */
+    public long nextSerial(int from, int to, int node) {
+        return isFar(node) ? ++flow(outgoing, from, to).serial : 0;
+    }
+
+    /** Sends a second copy of a packet, if one is worth its cost. */
+    public void offer(int node, LinkPacket sent) {
+        if (sent.serial() == 0 || sent.packet().length > MAX_PACKET_BYTES || !warm(node)) {
+            return;
+        }
+        long now = loop.steadyMillis() / 1000;
+        copiesThisSecond = now == second ? copiesThisSecond + 1 : 1;
+        second = now;
+        if (copiesThisSecond <= MAX_COPIES_PER_SECOND) {
+            LinkPacket copy =
+                    new LinkPacket(sent.group(), sent.from(), sent.term(), sent.serial(), true, sent.packet());
+            channels.send(node, Lane.COPIES, copy, true);
+        }
+    }
+
+    /** Opens the second connection if this node should get copies, and returns whether both are ready. */
+    public boolean warm(int node) {
+        if (!isFar(node)) {
+            return false;
+        }
+        if (sampled.size() < SAMPLED_NODES) {
+            sampled.add(node);
+        }
+        return (sampled.contains(node) || loop.steadyMillis() < lossyUntilMillis)
+                && channels.warm(node, Lane.COPIES)
+                && channels.warm(node, Lane.LINKS);
+    }
+
+    /** Whether a packet should go to its kernel. A copy may not overtake an earlier packet that had none. */
+    public boolean take(Sender sender, LinkPacket packet) {
+        if (packet.serial() == 0) {
+            return true;
+        }
+        long now = loop.steadyMillis();
+        Flow flow = flow(incoming, packet.from(), packet.group());
+        boolean isRecent = flow.term == packet.term() && now - flow.takenMillis < FORGET_MILLIS;
+        if (isRecent && packet.serial() <= flow.serial) {
+            if (packet.serial() == flow.timedSerial) {
+                flow.timedSerial = 0;
+                noteTwin(sender, now - flow.timedMillis);
+            }
+            return false;
+        }
+        if (packet.isCopy() && flow.term == packet.term() && packet.serial() != flow.serial + 1) {
+            return false;
+        }
+        flow.term = packet.term();
+        flow.serial = packet.serial();
+        flow.takenMillis = now;
+        if (flow.timedSerial == 0 || now - flow.timedMillis > FORGET_MILLIS) {
+            flow.timedSerial = packet.serial();
+            flow.timedMillis = now;
+        }
+        return true;
+    }
+
+    /** Packets are being lost on a path to or from this node. */
+    public void lossSeen() {
+        lossyUntilMillis = loop.steadyMillis() + LOSSY_MILLIS;
+    }
+
+    /** A node that was removed makes room among the sampled ones. */
+    public void charterChanged() {
+        sampled.removeIf(node -> self.map().node(node).standing() == ClusterMap.Standing.REMOVED);
+    }
+
+    private void noteTwin(Sender sender, long afterMillis) {
+        if (afterMillis >= LATE_MILLIS) {
+            lossSeen();
+            sender.reply(new PeerMessage.Lossy());
+        }
+    }
+
+    private boolean isFar(int node) {
+        int here = self.id();
+        ClusterMap map = self.map();
+        return isEnabled
+                && here != ClusterMap.NOBODY
+                && node >= 0
+                && node < map.nodes().size()
+                && !map.node(node).region().equals(map.node(here).region());
+    }
+
+    private static Flow flow(Map<Integer, Flow> flows, int from, int to) {
+        return flows.computeIfAbsent(from << 16 | to, _ -> new Flow());
+    }
+}

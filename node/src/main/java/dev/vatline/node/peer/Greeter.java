@@ -1,0 +1,124 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.node.charter.Self;
+import dev.vatline.platform.Accepted;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the hello of a node whose certificate was accepted, and decides whether it belongs here. */
+public final class Greeter implements Connection.Listener {
+    private static final long PATIENCE_NANOS = 10_000_000_000L;
+
+    private final Accepted connection;
+    private final String name;
+    private final Self self;
+    private final List<Channels> channels;
+    private final Consumer<byte[]> newerCharter;
+    private final Consumer<String> complain;
+    private final Loop.Timer timer;
+    private boolean isFetching;
+    private boolean isRefused;
+
+    /**
+     * @param name as its certificate gives it
+     * @param channels each loop's, starting with the loop that accepts
+     */
+    public Greeter(
+            Accepted connection,
+            String name,
+            Self self,
+            List<Channels> channels,
+            Consumer<byte[]> newerCharter,
+            Consumer<String> complain) {
+        this.connection = connection;
+        this.name = name;
+        this.self = self;
+        this.channels = channels;
+        this.newerCharter = newerCharter;
+        this.complain = complain;
+        timer = channels.getFirst().loop.schedule(PATIENCE_NANOS, connection::close);
+    }
+
+    @Override
+    public void received(Connection from, byte[] packet) {
+        try {
+            PeerMessage message = isRefused ? null : PeerMessage.decode(packet);
+            if (isFetching && message instanceof PeerMessage.CharterCopy(byte[] charter)) {
+                newerCharter.accept(charter);
+                connection.close();
+            } else if (!isFetching && message instanceof PeerMessage.Hello hello) {
+                greet(hello);
+            } else if (!isFetching && !isRefused) {
+                refuse("its first message was not a hello");
+            }
+        } catch (MalformedException e) {
+            refuse("it sent something malformed: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public void closed(Connection from, String reason) {
+        timer.cancel();
+    }
+
+    private void greet(PeerMessage.Hello hello) {
+        Charter charter = self.charter();
+        String objection = objection(hello, charter);
+        Member member = charter.map().named(name);
+        if (objection != null) {
+            refuse(objection);
+        } else if (member != null) {
+            admit(member, hello);
+        } else if (charter.map().nodes().stream().anyMatch(node -> node.name().equals(name))) {
+            connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
+            refuse(name + " has been removed from the cluster");
+        } else if (hello.charterVersion() > charter.version()) {
+            isFetching = true;
+            connection.send(new PeerMessage.Fetch(charter.version()).encode());
+        } else {
+            refuse(Labels.printable(name) + " is not in the cluster's map: run `vatline nodes add`");
+        }
+    }
+
+    private @Nullable String objection(PeerMessage.Hello hello, Charter charter) {
+        String cluster = charter.map().cluster();
+        if (hello.version() != PeerMessage.VERSION) {
+            return "the protocol's versions differ: %d and %d".formatted(hello.version(), PeerMessage.VERSION);
+        } else if (!hello.cluster().equals(cluster)) {
+            return "the nodes belong to different clusters, %s and %s"
+                    .formatted(Labels.printable(hello.cluster()), cluster);
+        } else if (hello.fingerprint() != charter.fingerprint()) {
+            return "the nodes belong to different clusters named %s: their [cluster] settings differ"
+                    .formatted(cluster);
+        } else if (!hello.to().equals(self.name())) {
+            return "the node at this address is %s, not %s".formatted(self.name(), Labels.printable(hello.to()));
+        } else if (name.equals(self.name())) {
+            return "both nodes are named " + name;
+        }
+        return null;
+    }
+
+    private void admit(Member member, PeerMessage.Hello hello) {
+        timer.cancel();
+        Channels owner = channels.get(hello.loop() % channels.size());
+        connection.send(owner.here().encode());
+        if (hello.charterVersion() > self.charter().version()) {
+            connection.send(new PeerMessage.Ping().encode());
+        }
+        connection.moveTo(owner.loop, owner.accept(connection, member.id(), hello));
+    }
+
+    private void refuse(String reason) {
+        isRefused = true;
+        complain.accept("Refused a connection from " + Labels.printable(name) + ": " + reason);
+        connection.send(new PeerMessage.Refused(reason).encode());
+        connection.close();
+    }
+}

@@ -1,0 +1,155 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.platform.Connection;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to another node, whichever side opened it. */
+final class Line implements Connection.Listener, Sender {
+    /** Past this, packets are dropped. Links and logs both send again. */
+    private static final long MAX_BACKLOG_BYTES = 32 << 20;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long PING_AFTER_MILLIS = 1_000;
+    private static final long GIVE_UP_AFTER_MILLIS = 5_000;
+
+    /** The slowest path that a large packet is given time to cross: about 2 MB a second. */
+    private static final long SLOWEST_BYTES_PER_MILLI = 2_000;
+
+    final Lane lane;
+    final boolean isDialled;
+    final long openedMillis;
+
+    private final Channels channels;
+    private final int node;
+    private final Connection connection;
+    private boolean isAnswered;
+    private boolean isClosed;
+    private boolean isPinged;
+    private long awaitedSinceMillis = NEVER;
+    private int largestPacketBytes;
+    private @Nullable String refusal;
+
+    Line(Channels channels, int node, Lane lane, boolean isDialled, Function<Line, Connection> open) {
+        this.channels = channels;
+        this.node = node;
+        this.lane = lane;
+        this.isDialled = isDialled;
+        isAnswered = !isDialled;
+        openedMillis = channels.loop.steadyMillis();
+        connection = open.apply(this);
+    }
+
+    @Override
+    public int node() {
+        return node;
+    }
+
+    boolean isAnswered() {
+        return isAnswered;
+    }
+
+    /** Returns false if the packet was dropped. */
+    boolean send(byte[] packet, boolean isAwaited) {
+        largestPacketBytes = Math.max(largestPacketBytes, packet.length);
+        if (isAwaited && awaitedSinceMillis == NEVER) {
+            awaitedSinceMillis = channels.loop.steadyMillis();
+            channels.watch(this);
+        }
+        return offer(packet);
+    }
+
+    @Override
+    public void reply(PeerMessage message) {
+        offer(message.encode());
+    }
+
+    @Override
+    public void reject(String reason) {
+        connection.send(new PeerMessage.Refused(reason).encode());
+        channels.loop.execute(() -> close("it sent something malformed: " + reason));
+    }
+
+    /**
+     * A peer that was destroyed or cut off sends no reset, and TCP would go on retrying for minutes, ever more slowly. So
+     * a line that stays silent when it owes an answer is closed, and a new one is tried.
+     *
+     * @return whether it still owes an answer
+     */
+    boolean check(long nowMillis) {
+        if (isClosed || awaitedSinceMillis == NEVER) {
+            return false;
+        }
+        long silentMillis = nowMillis - awaitedSinceMillis;
+        long allowanceMillis = isAnswered ? largestPacketBytes / SLOWEST_BYTES_PER_MILLI : 0;
+        if (silentMillis > GIVE_UP_AFTER_MILLIS + allowanceMillis) {
+            close("no answer for " + silentMillis + " ms");
+            return false;
+        }
+        if (silentMillis > PING_AFTER_MILLIS && !isPinged) {
+            isPinged = true;
+            connection.send(new PeerMessage.Ping().encode());
+        }
+        return true;
+    }
+
+    void close(String reason) {
+        connection.close();
+        closed(connection, reason);
+    }
+
+    @Override
+    public void received(Connection from, byte[] packet) {
+        if (isClosed) {
+            return;
+        }
+        PeerMessage message;
+        try {
+            message = PeerMessage.decode(packet);
+        } catch (MalformedException e) {
+            reject(String.valueOf(e.getMessage()));
+            return;
+        }
+        largestPacketBytes = Math.max(largestPacketBytes, packet.length);
+        awaitedSinceMillis = NEVER;
+        isPinged = false;
+        if (message instanceof PeerMessage.OfLine ofLine) {
+            handle(ofLine);
+            return;
+        }
+        if (!isAnswered) {
+            isAnswered = true;
+            channels.answered(this);
+        }
+        channels.received(this, message);
+    }
+
+    @Override
+    public void closed(Connection from, String reason) {
+        if (!isClosed) {
+            isClosed = true;
+            channels.closed(this, refusal == null ? reason : "it refused this node: " + refusal);
+        }
+    }
+
+    private void handle(PeerMessage.OfLine message) {
+        switch (message) {
+            case PeerMessage.Ping _ -> reply(channels.here());
+            case PeerMessage.Hello _ -> reject("a second hello");
+            case PeerMessage.Refused(String reason) -> {
+                refusal = Labels.printable(reason);
+                close(refusal);
+            }
+        }
+    }
+
+    private boolean offer(byte[] packet) {
+        if (connection.backlogBytes() > MAX_BACKLOG_BYTES) {
+            return false;
+        }
+        connection.send(packet);
+        return true;
+    }
+}

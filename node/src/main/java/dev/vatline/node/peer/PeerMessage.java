@@ -1,0 +1,170 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+
+/** What nodes say to each other, one to a packet. After the first, any of them may be lost. */
+public sealed interface PeerMessage {
+    /** The version of this protocol, and of the kernels' and logs' inside it. */
+    int VERSION = 1;
+
+    /** About one connection. */
+    sealed interface OfLine extends PeerMessage {}
+
+    /** For the loop that has this group's replica. */
+    sealed interface ForGroup extends PeerMessage {
+        int group();
+    }
+
+    /** For the node as a whole. */
+    sealed interface ForNode extends PeerMessage {}
+
+    /**
+     * Opens a connection. Its tag and version keep their form in every version.
+     *
+     * @param to the node that was meant, in case another now has its address.
+     * @param loop the sender's. The receiver moves the connection to its own loop of that number.
+     */
+    record Hello(int version, long fingerprint, String cluster, String to, long charterVersion, int loop, Lane lane)
+            implements OfLine {}
+
+    /** The last thing on a connection. It keeps its form in every version. */
+    record Refused(String reason) implements OfLine {}
+
+    record Ping() implements OfLine {}
+
+    /** Answers {@link Hello} and {@link Ping}, and announces a new charter. */
+    record Here(long charterVersion) implements ForNode {}
+
+    /**
+     * One packet of a link.
+     *
+     * @param term of the sender's leadership, so that every packet tells where to answer
+     * @param serial counts the packets that await an answer, so that a second copy can be known. Zero for the others.
+     */
+    record LinkPacket(int group, int from, long term, long serial, boolean isCopy, byte[] packet) implements ForGroup {}
+
+    record Replication(int group, byte[] packet) implements ForGroup {}
+
+    record WhoLeads(int group) implements ForGroup {}
+
+    /** Answers {@link WhoLeads}, and any packet that was sent to a replica that does not lead. */
+    record Leader(int group, int node, long term) implements PeerMessage {}
+
+    /** One copy of a packet came much later than the other: this path is losing packets. */
+    record Lossy() implements PeerMessage {}
+
+    /** Tells the leading keeper that the sender is alive. */
+    record CheckIn() implements ForNode {}
+
+    /** The leading keeper's answer to {@link CheckIn}, and so proof that no newer charter is known. */
+    record Counted(long charterVersion, long term) implements ForNode {}
+
+    /** Asks for the charter, if it is newer than this. */
+    record Fetch(long charterVersion) implements ForNode {}
+
+    record CharterCopy(byte[] charter) implements ForNode {}
+
+    /** Tells the leading keeper that a group's members are now this seat's replicas. */
+    record Settled(Seat seat) implements ForNode {}
+
+    /** An operator's request, passed on by the node that checked the token. */
+    record Ask(long id, byte[] request) implements ForNode {}
+
+    record Answer(long id, byte[] reply) implements ForNode {}
+
+    default byte[] encode() {
+        Encoder out = new Encoder(
+                switch (this) {
+                    case LinkPacket link -> link.packet.length + 64;
+                    case Replication replication -> replication.packet.length + 32;
+                    default -> 64;
+                });
+        switch (this) {
+            case Hello hello -> {
+                out.tag(0).number(hello.version).number(hello.fingerprint).text(hello.cluster);
+                out.text(hello.to).number(hello.charterVersion).number(hello.loop);
+                out.text(hello.lane.name());
+            }
+            case Refused(String reason) -> out.tag(1).text(reason);
+            case Ping _ -> out.tag(2);
+            case Here(long charterVersion) -> out.tag(3).number(charterVersion);
+            case LinkPacket link -> {
+                out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
+                out.number(link.serial).flag(link.isCopy).bytes(link.packet);
+            }
+            case Replication(int group, byte[] packet) ->
+                out.tag(Tags.REPLICATION).number(group).bytes(packet);
+            case WhoLeads(int group) -> out.tag(4).number(group);
+            case Leader leader ->
+                out.tag(5).number(leader.group).number(leader.node + 1L).number(leader.term);
+            case Lossy _ -> out.tag(6);
+            case CheckIn _ -> out.tag(7);
+            case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
+            case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
+            case Settled(Seat seat) -> seat.write(out.tag(10));
+            case Counted(long charterVersion, long term) ->
+                out.tag(13).number(charterVersion).number(term);
+            case Ask(long id, byte[] request) -> out.tag(11).number(id).bytes(request);
+            case Answer(long id, byte[] reply) -> out.tag(12).number(id).bytes(reply);
+        }
+        return out.finish();
+    }
+
+    static PeerMessage decode(byte[] packet) {
+        Decoder start = new Decoder(packet);
+        int tag = start.tag();
+        int version = tag == 0 ? start.count() : VERSION;
+        if (version != VERSION) {
+            return new Hello(version, 0, "", "", 0, 0, Lane.LINKS);
+        }
+        return Decoder.whole(packet, PeerMessage::read);
+    }
+
+    /** Whether a packet, from a node or a client, is one that may also be duplicated or overtaken. */
+    static boolean isDatagram(byte[] packet) {
+        return packet.length > 0 && (packet[0] == Tags.LINK_PACKET || packet[0] == Tags.REPLICATION);
+    }
+
+    private static PeerMessage read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 ->
+                new Hello(
+                        in.count(),
+                        in.number(),
+                        in.text(),
+                        in.text(),
+                        in.number(),
+                        in.count(),
+                        ClusterMap.constant(Lane.class, in));
+            case 1 -> new Refused(in.text());
+            case 2 -> new Ping();
+            case 3 -> new Here(in.number());
+            case Tags.LINK_PACKET ->
+                new LinkPacket(in.count(), in.count(), in.number(), in.number(), in.flag(), in.bytes());
+            case Tags.REPLICATION -> new Replication(in.count(), in.bytes());
+            case 4 -> new WhoLeads(in.count());
+            case 5 -> new Leader(in.count(), in.count() - 1, in.number());
+            case 6 -> new Lossy();
+            case 7 -> new CheckIn();
+            case 8 -> new Fetch(in.number());
+            case 9 -> new CharterCopy(in.bytes());
+            case 10 -> new Settled(Seat.read(in));
+            case 11 -> new Ask(in.number(), in.bytes());
+            case 12 -> new Answer(in.number(), in.bytes());
+            case 13 -> new Counted(in.number(), in.number());
+            default -> throw Decoder.unknown("message between nodes", tag);
+        };
+    }
+
+    /** Tags that no message to or from a client has. */
+    final class Tags {
+        private static final int LINK_PACKET = 64;
+        private static final int REPLICATION = 65;
+
+        private Tags() {}
+    }
+}
