@@ -16,6 +16,10 @@
       <artifactId>vatline-bench</artifactId>
     </dependency>
     <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -69,6 +73,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <vatline.launcher>${project.build.directory}/vatline/vatline</vatline.launcher>
+            <vatline.state>${project.build.directory}/state</vatline.state>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -1,5 +1,8 @@
 package dev.vatline.cli;
 
+import dev.vatline.cli.cluster.AuthorityCommand;
+import dev.vatline.cli.cluster.ClusterCommand;
+import dev.vatline.cli.cluster.RealLossCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -17,6 +20,9 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         versionProvider = Main.Version.class,
         subcommands = {
+            ClusterCommand.class,
+            AuthorityCommand.class,
+            RealLossCommand.class,
             HelpCommand.class,
         })
 public final class Main {

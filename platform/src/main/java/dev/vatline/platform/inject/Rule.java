@@ -55,9 +55,23 @@ public record Rule(Kind kind, String from, String to, double amount) {
         };
     }
 
+    /** In words, for people. */
+    public String describe() {
+        String sides = from.equals(ANYONE) && to.equals(ELSEWHERE) ? "between regions" : "from " + from + " to " + to;
+        return switch (kind) {
+            case DELAY, JITTER -> number() + " ms " + kind.word() + " " + sides;
+            case LOSS -> number() + "% loss " + sides;
+            case CUT -> (amount > 0 ? "a cut " : "no cut ") + sides;
+        };
+    }
+
+    /** As a line of a {@link ConditionsFile}. */
     @Override
     public String toString() {
-        String number = BigDecimal.valueOf(amount).stripTrailingZeros().toPlainString();
-        return kind.word() + " " + from + " " + to + " " + number;
+        return kind.word() + " " + from + " " + to + " " + number();
+    }
+
+    private String number() {
+        return BigDecimal.valueOf(amount).stripTrailingZeros().toPlainString();
     }
 }

@@ -100,10 +100,7 @@ public final class Authority {
      * @param hosts names and addresses for browsers and other tools that check them; nodes and Java clients do not
      */
     public Issued issue(String nodeName, List<String> hosts, Path into, Instant now) {
-        if (!NODE_NAME.matcher(nodeName).matches()) {
-            throw new IllegalArgumentException("\"" + nodeName + "\" is not a node name:"
-                    + " use up to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit");
-        }
+        checkNodeName(nodeName);
         var issued = new Issued(certificateFile(), into.resolve(nodeName + ".pem"), into.resolve(nodeName + ".key"));
         if (Files.exists(issued.certificate()) || Files.exists(issued.key())) {
             throw new IllegalArgumentException(into + " already holds a certificate or key for " + nodeName);
@@ -125,6 +122,13 @@ public final class Authority {
             throw new UncheckedIOException("cannot write a certificate in " + into + ": " + failure, failure);
         }
         return issued;
+    }
+
+    public static void checkNodeName(String nodeName) {
+        if (!NODE_NAME.matcher(nodeName).matches()) {
+            throw new IllegalArgumentException("\"" + nodeName + "\" is not a node name:"
+                    + " use up to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit");
+        }
     }
 
     private static GeneralName hostName(String host) {

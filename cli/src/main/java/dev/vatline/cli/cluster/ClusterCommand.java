@@ -1,0 +1,158 @@
+package dev.vatline.cli.cluster;
+
+import dev.vatline.cluster.Folders;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import dev.vatline.platform.inject.Conditions;
+import dev.vatline.platform.inject.Rule;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code vatline cluster}. */
+@Command(
+        name = "cluster",
+        description = "Run a cluster on this machine, and inject faults into it.",
+        subcommands = {UpCommand.class, LocalStatusCommand.class})
+public final class ClusterCommand {
+    private static final String SIDE = "A node, a region, client, any, or elsewhere (any other region).";
+    private static final String NODES = "Nodes or regions, by name.";
+
+    @Command(name = "down", description = "Stop every node. The data stays for the next 'up'.")
+    void down(@Option(names = "--delete", description = "Delete the cluster's data, logs and keys too.") boolean delete)
+            throws IOException {
+        Path folder = Folders.lastingCluster();
+        try (var _ = new ClusterLock()) {
+            if (!LocalCluster.existsIn(folder)) {
+                System.out.println("There is no local cluster.");
+                return;
+            }
+            try (LocalCluster cluster = LocalCluster.open(folder)) {
+                cluster.killForGood();
+            }
+            if (delete) {
+                Folders.delete(folder);
+            }
+            System.out.println(delete ? "Stopped and deleted." : "Stopped. The data stays in " + folder + ".");
+        }
+    }
+
+    @Command(name = "set", description = "Change delay, jitter or loss while the cluster runs.")
+    void set(
+            @Mixin LinkOptions links,
+            @Option(names = "--between", arity = "2", paramLabel = "SIDE", description = SIDE) @Nullable
+                    List<String> sides,
+            @Option(names = "--one-way", description = "Only from the first side to the second.") boolean oneWay,
+            @Option(names = "--clear", description = "First remove all conditions, partitions too.") boolean clear)
+            throws IOException {
+        if (sides == null ? oneWay : sides.size() != 2) {
+            throw new IllegalArgumentException("give --between once, with two sides");
+        }
+        changeConditions(old -> {
+            Conditions start = clear ? Conditions.NONE : old;
+            if (sides == null) {
+                return links.applyTo(start, Rule.ANYONE, Rule.ELSEWHERE);
+            }
+            Conditions there = links.applyTo(start, sides.get(0), sides.get(1));
+            return oneWay ? there : links.applyTo(there, sides.get(1), sides.get(0));
+        });
+    }
+
+    @Command(name = "partition", description = "Cut one side off from another, or from all the rest.")
+    void partition(
+            @Parameters(index = "0", paramLabel = "SIDE", description = SIDE) String one,
+            @Parameters(index = "1", arity = "0..1", paramLabel = "OTHER") @Nullable String other,
+            @Option(names = "--one-way", description = "Hold only what the first side sends.") boolean oneWay)
+            throws IOException {
+        ClusterLock.change(cluster -> {
+            String rest = cluster.regions().contains(one) ? Rule.ELSEWHERE : Rule.ANYONE;
+            String to = other == null ? rest : other;
+            Conditions old = cluster.conditions();
+            cluster.setConditions(oneWay ? old.withOneWayPartition(one, to) : old.withPartition(one, to));
+            printConditions(cluster);
+        });
+    }
+
+    @Command(name = "heal", description = "End all partitions.")
+    void heal() throws IOException {
+        changeConditions(Conditions::healed);
+    }
+
+    @Command(name = "kill", description = "End nodes with no warning, as a crash would.")
+    void kill(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
+            throws IOException {
+        each(names, LocalNode::kill, "killed");
+    }
+
+    @Command(name = "stop", description = "Let nodes hand over their kernels, and end.")
+    void stop(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
+            throws IOException {
+        each(names, LocalNode::stop, "stopped");
+    }
+
+    @Command(name = "restart", aliases = "start", description = "Start nodes again. Any that are running stop first.")
+    void restart(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
+            throws IOException {
+        ClusterLock.change(cluster -> named(cluster, names).forEach(node -> {
+            node.stop();
+            node.start();
+            cluster.awaitListening(node);
+            System.out.println(node.name() + " started");
+        }));
+    }
+
+    @Command(name = "destroy", description = "Kill nodes and delete their data. 'restart' brings them back empty.")
+    void destroy(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
+            throws IOException {
+        each(names, LocalNode::destroy, "destroyed");
+    }
+
+    @Command(name = "pause", description = "Freeze nodes. Their connections stay open.")
+    void pause(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
+            throws IOException {
+        each(names, LocalNode::pause, "paused");
+    }
+
+    @Command(name = "resume", description = "Wake paused nodes.")
+    void resume(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
+            throws IOException {
+        each(names, LocalNode::resume, "resumed");
+    }
+
+    static void printConditions(LocalCluster cluster) {
+        List<String> rules =
+                cluster.conditions().rules().stream().map(Rule::describe).toList();
+        System.out.println("Injected: " + (rules.isEmpty() ? "nothing" : String.join("; ", rules)) + ".");
+    }
+
+    private static void changeConditions(UnaryOperator<Conditions> change) throws IOException {
+        ClusterLock.change(cluster -> {
+            cluster.setConditions(change.apply(cluster.conditions()));
+            printConditions(cluster);
+        });
+    }
+
+    private static void each(List<String> names, Consumer<LocalNode> action, String done) throws IOException {
+        ClusterLock.change(cluster -> named(cluster, names).forEach(node -> {
+            action.accept(node);
+            System.out.println(node.name() + " " + done);
+        }));
+    }
+
+    /** Checks every name before anything is done. */
+    private static List<LocalNode> named(LocalCluster cluster, List<String> names) {
+        return names.stream()
+                .flatMap(name -> cluster.regions().contains(name)
+                        ? cluster.nodes().stream().filter(node -> node.region().equals(name))
+                        : List.of(cluster.node(name)).stream())
+                .distinct()
+                .toList();
+    }
+}

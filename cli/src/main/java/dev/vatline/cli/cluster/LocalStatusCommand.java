@@ -1,0 +1,82 @@
+package dev.vatline.cli.cluster;
+
+import dev.vatline.cli.Json;
+import dev.vatline.cluster.Folders;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import dev.vatline.platform.inject.Rule;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show the processes and conditions. Exits with 1 unless every kernel serves.")
+final class LocalStatusCommand implements Callable<Integer> {
+    record Row(
+            String name,
+            String region,
+            String address,
+            String state,
+            @Nullable Long pid,
+            long residentBytes) {
+        static Row of(LocalNode node) {
+            Long pid = node.process().map(ProcessHandle::pid).orElse(null);
+            String state = pid == null ? "stopped" : node.isPaused() ? "paused" : "running";
+            return new Row(node.name(), node.region(), node.address().toString(), state, pid, node.residentBytes());
+        }
+    }
+
+    record Status(
+            boolean serving,
+            List<String> problems,
+            String folder,
+            String authority,
+            String tokenFile,
+            List<String> conditions,
+            List<Row> nodes) {}
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    @Override
+    public Integer call() {
+        try (LocalCluster cluster = LocalCluster.open(Folders.lastingCluster())) {
+            List<String> problems = cluster.problems();
+            var status = new Status(
+                    problems.isEmpty(),
+                    problems,
+                    cluster.folder().toString(),
+                    String.valueOf(cluster.operatorOptions().authority()),
+                    cluster.tokenFile().toString(),
+                    cluster.conditions().rules().stream().map(Rule::toString).toList(),
+                    cluster.nodes().stream().map(Row::of).toList());
+            if (json) {
+                System.out.println(Json.line(status));
+            } else {
+                print(cluster, status);
+            }
+            return status.serving() ? 0 : 1;
+        }
+    }
+
+    private static void print(LocalCluster cluster, Status status) {
+        System.out.println((status.serving() ? "Serving: " : "Not serving: ")
+                + cluster.shape().describe() + ".");
+        status.problems().forEach(problem -> System.out.println("  " + problem));
+        ClusterCommand.printConditions(cluster);
+        System.out.printf("%n%-12s %-16s %-8s %8s %8s%n", "NODE", "ADDRESS", "STATE", "PROCESS", "MEMORY");
+        for (Row row : status.nodes()) {
+            System.out.printf(
+                    "%-12s %-16s %-8s %8s %8s%n",
+                    row.name(),
+                    row.address(),
+                    row.state(),
+                    row.pid() == null ? "-" : row.pid(),
+                    row.pid() == null ? "-" : (row.residentBytes() >> 20) + " MiB");
+        }
+        System.out.println("\nAuthority: " + status.authority());
+        System.out.println("Token:     " + status.tokenFile());
+        System.out.println("Logs:      " + status.folder() + "/nodes/*/node.log");
+    }
+}

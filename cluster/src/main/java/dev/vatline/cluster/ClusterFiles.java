@@ -1,0 +1,168 @@
+package dev.vatline.cluster;
+
+import dev.vatline.platform.Address;
+import dev.vatline.platform.PrivateFiles;
+import dev.vatline.platform.inject.ConditionsFile;
+import dev.vatline.platform.inject.Party;
+import dev.vatline.platform.tls.Authority;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * A local cluster's folder. It is all that there is to know about the cluster, so any process can take it up.
+ *
+ * <pre>
+ * shape  conditions  java.options  authority.pem  authority.key  token
+ * nodes/NAME/{node.toml, NAME.pem, NAME.key, pid, node.log, data/}
+ * </pre>
+ */
+record ClusterFiles(Path folder) {
+    private static final String FORMAT = "vatline local cluster 1\n";
+
+    ClusterFiles {
+        folder = folder.toAbsolutePath().normalize();
+    }
+
+    Path conditions() {
+        return folder.resolve("conditions");
+    }
+
+    Path authority() {
+        return folder.resolve("authority.pem");
+    }
+
+    Path tokenFile() {
+        return folder.resolve("token");
+    }
+
+    Path node(String name) {
+        return folder.resolve("nodes").resolve(name);
+    }
+
+    Path config(String name) {
+        return node(name).resolve("node.toml");
+    }
+
+    /** The shape is written last, so a folder that has it is complete. */
+    boolean exist() {
+        return Files.exists(folder.resolve("shape"));
+    }
+
+    ClusterPlan shape() {
+        String text = read("shape");
+        if (!text.startsWith(FORMAT)) {
+            throw new IllegalStateException(folder + " is from another version of Vatline");
+        }
+        return ClusterPlan.parse(text.substring(FORMAT.length()));
+    }
+
+    String token() {
+        return read("token");
+    }
+
+    void found(ClusterPlan plan, Map<Address, Party> nodes) throws IOException {
+        PrivateFiles.createFolder(folder);
+        Instant now = Instant.now();
+        Authority authority = Authority.create(folder, now);
+        for (Party node : nodes.values()) {
+            authority.issue(node.name(), List.of("localhost", Ports.HOST), node(node.name()), now);
+        }
+        PrivateFiles.create(tokenFile(), "vat_" + java.util.UUID.randomUUID() + "\n");
+        configure(plan, nodes);
+        Files.writeString(folder.resolve("shape"), FORMAT + plan.shapeLine() + "\n");
+    }
+
+    /** Writes all that may differ from one start of the cluster to the next. */
+    void configure(ClusterPlan plan, Map<Address, Party> nodes) throws IOException {
+        String founding = founding(plan, nodes);
+        for (Party node : nodes.values()) {
+            Files.writeString(config(node.name()), own(plan, node.name()) + founding);
+        }
+        Files.write(
+                folder.resolve("java.options"),
+                NodeJvm.options(plan).stream().map(ClusterFiles::quoted).toList());
+        write(new ConditionsFile(nodes, plan.conditions(), RealLoss.isAvailable()));
+    }
+
+    void write(ConditionsFile file) {
+        if (file.realLoss()) {
+            RealLoss.apply(file.conditions());
+        }
+        try {
+            file.write(conditions());
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot write " + conditions() + ": " + failure, failure);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static String own(ClusterPlan plan, String name) {
+        String programs =
+                plan.programs().stream().map(jar -> quoted(jar.toString())).collect(Collectors.joining(", "));
+        return """
+                name = "%1$s"
+                data = "data"
+                conditions = "../../conditions"
+                programs = [%2$s]
+
+                [tls]
+                authority = "../../authority.pem"
+                certificate = "%1$s.pem"
+                key = "%1$s.key"
+
+                """.formatted(name, programs);
+    }
+
+    private String founding(ClusterPlan plan, Map<Address, Party> nodes) {
+        String members = nodes.entrySet().stream()
+                .map(node -> "  { name = \"%s\", region = \"%s\", address = \"%s\" },"
+                        .formatted(node.getValue().name(), node.getValue().region(), node.getKey()))
+                .collect(Collectors.joining("\n"));
+        return """
+                [cluster]
+                name = "local"
+                replicas = %s
+                placement = "%s"
+                kernels_per_node = %s
+                admin_token_sha256 = "%s"
+                nodes = [
+                %s
+                ]
+                """.formatted(
+                        plan.replicas(),
+                        plan.isSpread() ? "spread" : "region",
+                        plan.kernelsPerNode(),
+                        digest(token()),
+                        members);
+    }
+
+    private static String digest(String token) {
+        try {
+            return java.util.HexFormat.of()
+                    .formatHex(java.security.MessageDigest.getInstance("SHA-256")
+                            .digest(token.getBytes(java.nio.charset.StandardCharsets.UTF_8)));
+        } catch (java.security.NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** TOML and Java's argument files quote in the same way. */
+    private static String quoted(String text) {
+        return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
+    }
+
+    private String read(String name) {
+        try {
+            return Files.readString(folder.resolve(name)).strip();
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot read " + folder.resolve(name) + ": " + failure, failure);
+        }
+    }
+}

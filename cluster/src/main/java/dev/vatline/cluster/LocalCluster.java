@@ -1,0 +1,287 @@
+package dev.vatline.cluster;
+
+import dev.vatline.client.ClientOptions;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.PrivateFiles;
+import dev.vatline.platform.inject.Conditions;
+import dev.vatline.platform.inject.ConditionsFile;
+import dev.vatline.platform.inject.Party;
+import dev.vatline.platform.inject.Rule;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Node processes on this machine, with real sockets, TLS and disks. They listen on loopback only.
+ *
+ * {@snippet :
+ * try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(9).conditions(Conditions.NONE.withDelayMillis(40)));
+ *         Client client = Client.connect(cluster.clientOptions("eu"))) {
+ *     cluster.node("us-1").restart();
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+    /** The name by which rules can pick out clients. */
+    public static final String CLIENT = "client";
+
+    private static final Duration START_PATIENCE = Duration.ofSeconds(90);
+    private static final Duration START_PATIENCE_PER_NODE = Duration.ofSeconds(1);
+
+    private final ClusterFiles files;
+    private final List<LocalNode> nodes;
+    private final boolean temporary;
+    private final Thread shutdownHook = new Thread(this::close, "stop-cluster");
+    private final Health health;
+    private boolean closed;
+
+    private LocalCluster(ClusterFiles files, boolean temporary) {
+        this.files = files;
+        this.temporary = temporary;
+        this.nodes = ConditionsFile.read(files.conditions()).nodes().entrySet().stream()
+                .map(node -> new LocalNode(files, node.getValue(), node.getKey(), temporary))
+                .toList();
+        this.health = new Health(nodes, files);
+    }
+
+    /**
+     * Starts a temporary cluster, and returns when it serves. Closing it kills its nodes and deletes its files, and so
+     * does the end of this process. Even if this process is killed, no node outlives it.
+     */
+    public static LocalCluster start(ClusterPlan plan) {
+        Map<Address, Party> places = place(plan);
+        var files = new ClusterFiles(RunFolders.create());
+        LocalCluster cluster = found(files, plan, places, true);
+        try {
+            Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+            cluster.startAll(_ -> {});
+            return cluster;
+        } catch (RuntimeException failure) {
+            cluster.close();
+            throw failure;
+        }
+    }
+
+    /**
+     * Sets up a cluster that outlives this process, and does not start it. If the folder holds a stopped cluster of the
+     * same shape, that one is kept, with its data.
+     */
+    public static LocalCluster prepare(ClusterPlan plan, Path folder) {
+        var files = new ClusterFiles(folder);
+        if (!files.exist()) {
+            return found(files, plan, place(plan), false);
+        }
+        if (!files.shape().describe().equals(plan.describe())) {
+            throw new IllegalStateException(
+                    folder + " holds a cluster of " + files.shape().describe());
+        }
+        plan.check();
+        try {
+            files.configure(plan, ConditionsFile.read(files.conditions()).nodes());
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot write in " + folder + ": " + failure, failure);
+        }
+        return open(folder);
+    }
+
+    /** Takes up a cluster that was {@linkplain #prepare prepared}. Closing it leaves the nodes running. */
+    public static LocalCluster open(Path folder) {
+        if (!existsIn(folder)) {
+            throw new IllegalStateException("there is no local cluster in " + folder + "; run: vatline cluster up");
+        }
+        return new LocalCluster(new ClusterFiles(folder), false);
+    }
+
+    public static boolean existsIn(Path folder) {
+        return new ClusterFiles(folder).exist();
+    }
+
+    public Path folder() {
+        return files.folder();
+    }
+
+    public Path tokenFile() {
+        return files.tokenFile();
+    }
+
+    /** Whether any of its nodes is. */
+    public boolean isRunning() {
+        return nodes.stream().anyMatch(LocalNode::isRunning);
+    }
+
+    /** A plan with the nodes, regions, replicas and kernels that this cluster was founded with. */
+    public ClusterPlan shape() {
+        return files.shape();
+    }
+
+    /** In the order of their numbers. */
+    public List<LocalNode> nodes() {
+        return nodes;
+    }
+
+    public LocalNode node(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("there is no node \"%s\"; they run from %s to %s"
+                        .formatted(
+                                name, nodes.getFirst().name(), nodes.getLast().name())));
+    }
+
+    public List<String> regions() {
+        return nodes.stream().map(LocalNode::region).distinct().toList();
+    }
+
+    /** For a client in this region, with the administrator's token. The cluster's conditions apply to it too. */
+    public ClientOptions clientOptions(String region) {
+        if (!regions().contains(region)) {
+            throw new IllegalArgumentException(
+                    "there is no region \"" + region + "\"; there are " + String.join(", ", regions()));
+        }
+        List<Address> nearest = nodes.stream()
+                .filter(node -> node.region().equals(region))
+                .map(LocalNode::address)
+                .toList();
+        return ClientOptions.of(nearest, files.authority(), files.token())
+                .inRegion(region)
+                .withConditions(files.conditions());
+    }
+
+    /** For an operator: every node's address, and no injected conditions. */
+    public ClientOptions operatorOptions() {
+        return health.operatorOptions();
+    }
+
+    public Conditions conditions() {
+        return ConditionsFile.read(files.conditions()).conditions();
+    }
+
+    /** Replaces all conditions. They apply, also to open connections, by the time that this returns. */
+    public synchronized void setConditions(Conditions conditions) {
+        conditions.rules().stream()
+                .flatMap(rule -> Stream.of(rule.from(), rule.to()))
+                .forEach(this::checkSide);
+        ConditionsFile old = ConditionsFile.read(files.conditions());
+        files.write(new ConditionsFile(old.nodes(), conditions, old.realLoss()));
+    }
+
+    /** Starts every node that is not running, and waits until all serve. Tells of its progress now and then. */
+    public void startAll(Consumer<String> progress) {
+        List<LocalNode> stopped =
+                nodes.stream().filter(node -> !node.isRunning()).toList();
+        for (LocalNode node : stopped) {
+            if (!Ports.isFree(node.address())) {
+                throw new IllegalStateException("another program has taken " + node.name() + "'s " + node.address());
+            }
+        }
+        // Starting more JVMs at once than there are cores only makes each slower, until their peers give up on them.
+        int atOnce = Math.max(9, Runtime.getRuntime().availableProcessors());
+        for (int index = 0; index < stopped.size(); index++) {
+            if (index >= atOnce) {
+                awaitListening(stopped.get(index - atOnce));
+                if (index % atOnce == 0) {
+                    progress.accept("started " + index + " of " + stopped.size() + " nodes");
+                }
+            }
+            stopped.get(index).start();
+        }
+        health.awaitServing(nodes, START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size())));
+    }
+
+    /** Waits until every kernel has a leader and every running node has caught up, or throws and says what is wrong. */
+    public void awaitServing(Duration limit) {
+        health.awaitServing(
+                nodes.stream()
+                        .filter(node -> node.isRunning() && !node.isPaused())
+                        .toList(),
+                limit);
+    }
+
+    /** Waits until a node that was started has opened its port, or throws and says why it has not. */
+    public void awaitListening(LocalNode node) {
+        health.awaitListening(node, START_PATIENCE);
+    }
+
+    /** Why some kernels do not serve, or nothing if all do. */
+    public List<String> problems() {
+        return health.problems();
+    }
+
+    /** Kills every node at once. Nothing that was saved is lost. */
+    public void killAll() {
+        CompletableFuture.allOf(nodes.stream()
+                        .map(node -> CompletableFuture.runAsync(node::kill, Thread::startVirtualThread))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    /** Kills every node, and keeps this object from starting one again, whatever other threads are doing. */
+    public void killForGood() {
+        nodes.forEach(LocalNode::retire);
+        killAll();
+    }
+
+    /** Safe to call twice, and from any thread. */
+    @Override
+    public synchronized void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        health.close();
+        if (temporary) {
+            killForGood();
+            RunFolders.dispose(files.folder());
+            try {
+                Runtime.getRuntime().removeShutdownHook(shutdownHook);
+            } catch (IllegalStateException shuttingDown) {
+                // The hook is running, or will find nothing left to do.
+            }
+        }
+    }
+
+    private void checkSide(String side) {
+        if (!List.of(Rule.ANYONE, Rule.ELSEWHERE, CLIENT).contains(side)
+                && nodes.stream()
+                        .noneMatch(node ->
+                                node.name().equals(side) || node.region().equals(side))) {
+            throw new IllegalArgumentException("\"%s\" is not a node, a region (%s), client, any or elsewhere"
+                    .formatted(side, String.join(", ", regions())));
+        }
+    }
+
+    private static Map<Address, Party> place(ClusterPlan plan) {
+        plan.check();
+        List<Party> members = plan.members();
+        List<Address> addresses = Ports.free(members.size());
+        Map<Address, Party> places = new LinkedHashMap<>();
+        for (int index = 0; index < members.size(); index++) {
+            places.put(addresses.get(index), members.get(index));
+        }
+        return places;
+    }
+
+    private static LocalCluster found(
+            ClusterFiles files, ClusterPlan plan, Map<Address, Party> places, boolean temporary) {
+        try {
+            PrivateFiles.createFolder(files.folder());
+            try (Stream<Path> present = Files.list(files.folder())) {
+                if (present.findAny().isPresent()) {
+                    throw new IllegalStateException(files.folder() + " is not empty, and holds no complete cluster");
+                }
+            }
+            files.found(plan, places);
+            return new LocalCluster(files, temporary);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot write in " + files.folder() + ": " + failure, failure);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+package dev.vatline.cluster;
+
+import dev.vatline.platform.Address;
+import dev.vatline.platform.inject.Party;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node of a {@link LocalCluster}, running or not. A process counts as this node only if its id is the recorded one
+ * and its command line names this node's configuration, so an id that was reused is never signalled.
+ */
+public final class LocalNode {
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration KILL_PATIENCE = Duration.ofSeconds(60);
+
+    private final ClusterFiles files;
+    private final Party party;
+    private final Address address;
+    private final boolean tiedToThisProcess;
+    private @Nullable Process child;
+    private @Nullable Process pauser;
+    private boolean retired;
+
+    LocalNode(ClusterFiles files, Party party, Address address, boolean tiedToThisProcess) {
+        this.files = files;
+        this.party = party;
+        this.address = address;
+        this.tiedToThisProcess = tiedToThisProcess;
+    }
+
+    public String name() {
+        return party.name();
+    }
+
+    public String region() {
+        return party.region();
+    }
+
+    public Address address() {
+        return address;
+    }
+
+    public Path dataFolder() {
+        return files.node(name()).resolve("data");
+    }
+
+    /** What all of this node's processes have printed. */
+    public Path logFile() {
+        return files.node(name()).resolve("node.log");
+    }
+
+    /** Empty when the node is not running. A paused node is running. */
+    public synchronized Optional<ProcessHandle> process() {
+        if (tiedToThisProcess || (child != null && child.isAlive())) {
+            return Optional.ofNullable(child).filter(Process::isAlive).map(Process::toHandle);
+        }
+        try {
+            String config = files.config(name()).toString();
+            return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
+                    .filter(found -> found.info().commandLine().orElse("").endsWith(" " + config));
+        } catch (IOException | NumberFormatException neverStarted) {
+            return Optional.empty();
+        }
+    }
+
+    public boolean isRunning() {
+        return process().isPresent();
+    }
+
+    public boolean isPaused() {
+        return process().filter(ProcessFacts::isStopped).isPresent();
+    }
+
+    /** Zero when the node is not running. */
+    public long residentBytes() {
+        return process().map(ProcessFacts::residentBytes).orElse(0L);
+    }
+
+    /** Of its present process; zero when the node is not running. */
+    public Duration cpuTime() {
+        return process().flatMap(found -> found.info().totalCpuDuration()).orElse(Duration.ZERO);
+    }
+
+    /** Starts the process unless it is running, and does not wait for it to serve. */
+    public synchronized void start() {
+        if (retired) {
+            throw new IllegalStateException("the cluster has been stopped");
+        }
+        if (isRunning()) {
+            return;
+        }
+        List<String> command = new ArrayList<>();
+        // Ctrl-C and a closed terminal reach the whole process group. Only the node's owner should end it.
+        command.addAll(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh", NodeJvm.java(), "@java.options"));
+        command.add(tiedToThisProcess ? TiedNode.class.getName() : NodeJvm.MAIN_CLASS);
+        command.add(files.config(name()).toString());
+        try {
+            var builder = new ProcessBuilder(command)
+                    .directory(files.folder().toFile())
+                    .redirectErrorStream(true)
+                    .redirectOutput(Redirect.appendTo(logFile().toFile()));
+            builder.environment().putAll(NodeJvm.ENVIRONMENT);
+            child = builder.start();
+            Files.writeString(pidFile(), child.pid() + "\n");
+        } catch (IOException failure) {
+            kill();
+            throw new UncheckedIOException("cannot start " + name() + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    /** Ends the process with no warning, as a crash would, and waits until it has gone. */
+    public synchronized void kill() {
+        process().ifPresent(found -> {
+            found.destroyForcibly();
+            if (!Tools.await(KILL_PATIENCE, () -> ProcessFacts.hasEnded(found))) {
+                throw new IllegalStateException(name() + " (process " + found.pid() + ") did not end when killed");
+            }
+        });
+        if (child != null) {
+            child.onExit().join();
+        }
+        endPauser();
+    }
+
+    /** Lets the node hand over and close its files, and kills it if that takes ten seconds. */
+    public synchronized void stop() {
+        if (isPaused()) {
+            resume();
+        }
+        process().ifPresent(found -> {
+            found.destroy();
+            Tools.await(STOP_PATIENCE, () -> ProcessFacts.hasEnded(found));
+        });
+        kill();
+    }
+
+    /** Kills the node if it is running, and starts it. */
+    public synchronized void restart() {
+        kill();
+        start();
+    }
+
+    /** Kills the node and deletes its data. When it is started again, it has an empty disk. */
+    public synchronized void destroy() {
+        kill();
+        Folders.delete(dataFolder());
+    }
+
+    /** Freezes the process. Its connections stay open. */
+    public synchronized void pause() {
+        ProcessHandle found = running();
+        if (tiedToThisProcess && pauser == null) {
+            // A frozen node cannot notice that its owner has died, so this wakes it then.
+            try {
+                pauser = new ProcessBuilder(
+                                "sh", "-c", "trap '' HUP INT; read -r _; kill -CONT $0", Long.toString(found.pid()))
+                        .start();
+            } catch (IOException failure) {
+                throw new UncheckedIOException("cannot pause " + name() + ": " + failure.getMessage(), failure);
+            }
+        }
+        signal("STOP", found);
+        Tools.await(STOP_PATIENCE, () -> ProcessFacts.isStopped(found) || ProcessFacts.hasEnded(found));
+    }
+
+    public synchronized void resume() {
+        signal("CONT", running());
+        endPauser();
+    }
+
+    /**
+     * Makes every write to a file fail, as on a full disk, or ends that. It lasts until the process ends. It needs
+     * Linux's {@code prlimit}.
+     */
+    public synchronized void refuseWrites(boolean refused) {
+        Tools.run("prlimit", "--pid", Long.toString(running().pid()), refused ? "--fsize=0:" : "--fsize=unlimited:");
+    }
+
+    /** The last line that the node printed, which says why if it gave up. */
+    public String lastWords() {
+        try (var log = Files.newInputStream(logFile())) {
+            log.skipNBytes(Math.max(0, Files.size(logFile()) - (64 << 10)));
+            return new String(log.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .reduce("it printed nothing", (_, later) -> later);
+        } catch (IOException unreadable) {
+            return "it has no log";
+        }
+    }
+
+    /** From now on it cannot be started, whatever other threads are doing. */
+    synchronized void retire() {
+        retired = true;
+    }
+
+    Party party() {
+        return party;
+    }
+
+    private void endPauser() {
+        if (pauser != null) {
+            pauser.destroyForcibly().onExit().join();
+            pauser = null;
+        }
+    }
+
+    private ProcessHandle running() {
+        return process().orElseThrow(() -> new IllegalStateException(name() + " is not running"));
+    }
+
+    private static void signal(String signal, ProcessHandle process) {
+        Tools.run("sh", "-c", "kill -" + signal + " " + process.pid());
+    }
+
+    private Path pidFile() {
+        return files.node(name()).resolve("pid");
+    }
+}

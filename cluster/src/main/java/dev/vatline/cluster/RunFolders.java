@@ -1,0 +1,60 @@
+package dev.vatline.cluster;
+
+import dev.vatline.platform.PrivateFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The folders of temporary clusters. They are not in the system's temporary folder, which is often in memory, where a
+ * sync costs nothing. Each is named for its owner's process, so one that a killed owner left is deleted by the next.
+ */
+final class RunFolders {
+    private static final Logger LOG = LoggerFactory.getLogger(RunFolders.class);
+    private static final Pattern NAME = Pattern.compile("of-([0-9]{1,10})-[0-9]+");
+
+    private RunFolders() {}
+
+    static Path create() {
+        Path runs = Folders.state().resolve("runs");
+        try {
+            PrivateFiles.createFolder(runs);
+            try (Stream<Path> folders = Files.list(runs)) {
+                folders.filter(RunFolders::isAbandoned).forEach(Folders::delete);
+            }
+            return Files.createTempDirectory(
+                    runs, "of-" + ProcessHandle.current().pid() + "-");
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot write in " + runs + ": " + failure, failure);
+        }
+    }
+
+    static void dispose(Path folder) {
+        if (System.getenv("VATLINE_KEEP") == null) {
+            Folders.delete(folder);
+        } else {
+            keep(folder);
+        }
+    }
+
+    static void keep(Path folder) {
+        Path kept = folder.resolveSibling("kept-" + folder.getFileName());
+        try {
+            Files.move(folder, kept);
+            LOG.info("The cluster's logs and data are in {}", kept);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot keep " + folder + ": " + failure, failure);
+        }
+    }
+
+    private static boolean isAbandoned(Path folder) {
+        Matcher name = NAME.matcher(String.valueOf(folder.getFileName()));
+        return name.matches() && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty();
+    }
+}
