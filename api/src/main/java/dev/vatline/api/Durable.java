@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  *     not remote, so no one else can call them.
  */
 public abstract class Durable<S> {
-    protected Durable() {}
+    @SuppressWarnings("this-escape") // Only its identity is recorded.
+    protected Durable() {
+        CurrentTurn.get().constructing(this);
+    }
 
     /** Runs a step once all of these have settled. */
     protected final S after(Remote... promises) {

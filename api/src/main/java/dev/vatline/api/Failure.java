@@ -8,7 +8,10 @@ public final class Failure extends RuntimeException {
     public enum Certainty {
         /** The method never started, so it is safe to refund or to try again. */
         NOT_RUN,
-        /** The method started. It threw, which undid its turn, or it returned a promise that failed. */
+        /**
+         * The method started. Either it threw, which undid its turn, or it took effect and returned a promise that
+         * failed. A method whose callers must tell these apart refuses with an exception class of its own.
+         */
         THREW,
         /** The method may have taken effect. */
         UNKNOWN
@@ -43,6 +46,11 @@ public final class Failure extends RuntimeException {
     /** The simple name of the exception's class, or one of the system's types such as {@code UnknownMethod}. */
     public String type() {
         return type;
+    }
+
+    /** Whether the first cause was an exception with this class's simple name. Subclasses do not count. */
+    public boolean is(Class<? extends Throwable> cause) {
+        return type.equals(cause.getSimpleName());
     }
 
     public String message() {

@@ -20,7 +20,12 @@ public record Grant(String holder, boolean administer, List<String> names) {
     }
 
     public boolean mayLookUp(String name) {
-        for (String pattern : names) {
+        return matches(names, name);
+    }
+
+    /** Whether a name is one of these, or starts with one that ends in {@code *}. */
+    public static boolean matches(List<String> patterns, String name) {
+        for (String pattern : patterns) {
             boolean matches = pattern.endsWith("*")
                     ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
                     : name.equals(pattern);

@@ -23,10 +23,14 @@ public abstract class CurrentTurn {
         return turn;
     }
 
-    /** Starts a turn on this thread, or with null ends it. */
-    public static void set(@Nullable CurrentTurn turn) {
+    /** Starts a turn on this thread, or with null ends it. Returns the one that it replaces. */
+    public static @Nullable CurrentTurn set(@Nullable CurrentTurn turn) {
+        CurrentTurn before = CURRENT.get();
         CURRENT.set(turn);
+        return before;
     }
+
+    public abstract void constructing(Durable<?> object);
 
     public abstract Instant now();
 

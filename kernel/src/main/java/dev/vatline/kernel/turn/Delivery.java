@@ -33,6 +33,10 @@ public interface Delivery {
     @Nullable
     Value row(byte[] key);
 
+    /** A row of this kernel's {@linkplain Names#host host}, where deployed programs are kept. */
+    @Nullable
+    Value hostRow(byte[] key);
+
     /** Up to {@code limit} of the object's rows with {@code from <= key < to}, in unsigned byte order. */
     List<SavedRow> rows(byte[] from, byte[] to, int limit, boolean descending);
 

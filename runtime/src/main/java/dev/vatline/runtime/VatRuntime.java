@@ -1,0 +1,24 @@
+package dev.vatline.runtime;
+
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.runtime.host.KernelPrograms;
+import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.vat.Code;
+
+/** What runs vats' code in one process. Kernels on different threads can share it. */
+public final class VatRuntime {
+    private final Topology topology;
+    private final Code classPath;
+    private final ProgramCache cache = new ProgramCache();
+
+    /** Vats with no deployed program get their classes from {@code classPath}. Those are not checked or metered. */
+    public VatRuntime(Topology topology, ClassLoader classPath) {
+        this.topology = topology;
+        this.classPath = Code.of(classPath);
+    }
+
+    /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
+    public Programs programs(int kernel) {
+        return new KernelPrograms(kernel, topology, classPath, cache);
+    }
+}

@@ -1,0 +1,55 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.vat.SavedState;
+import dev.vatline.runtime.vat.TurnScope;
+
+/**
+ * Makes and ends the vats of one kernel.
+ *
+ * @param fetching the programs that have been asked for, so that many vats cause one transfer
+ */
+record Builder(Table<String, Installation> installed, Table<String, Promise<Void>> fetching, Hosts hosts, Waits waits) {
+    Remote build(Order order) {
+        String program = order.program();
+        if (!program.isEmpty() && !installed.containsKey(program)) {
+            Promise<Void> fetch = fetching.get(program);
+            if (fetch == null) {
+                fetch = hosts.shardOf(program).subscribe(program, hosts.ownKernel());
+                fetching.put(program, fetch);
+            }
+            return waits.after(fetch).fetched(order, fetch);
+        }
+        TurnScope scope = hosts.scope();
+        Handle root = scope.handle(scope.delivery().fresh(Names.Kind.OBJECT));
+        Value state = SavedState.unborn(order.className(), order.interfaceName().orElse(null), scope);
+        scope.add(new Act.MakeVat(root.name(), order.name(), program, state.bytes()), state.sizeBytes());
+        Promise<Remote> construction =
+                References.promise(scope.call(root, order.construction().unpack(scope)), Remote.class);
+        return waits.after(construction).constructed(References.proxy(root, Remote.class), construction);
+    }
+
+    Remote fetched(Order order, Promise<Void> program) {
+        fetching.remove(order.program());
+        return program.succeeded() ? build(order) : program;
+    }
+
+    Remote constructed(Remote root, Promise<Remote> construction) {
+        if (construction.succeeded()) {
+            return root;
+        }
+        demolish(root);
+        return construction;
+    }
+
+    void demolish(Remote root) {
+        hosts.scope().add(new Act.EndVat(hosts.nameOf(root)), 0);
+    }
+}

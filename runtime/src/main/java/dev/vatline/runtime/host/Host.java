@@ -1,0 +1,56 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Directory;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The one object of each kernel's system vat. A client or a vat calls its own kernel's, at the {@link FrontDesk}, which
+ * checks the caller's grant and passes the work on. The other methods are for hosts alone.
+ */
+public interface Host extends FrontDesk {
+    /** At the name's shard. */
+    Remote find(String name, Reach reach);
+
+    /** At the name's shard. */
+    Remote register(Order order, boolean mayExist, Reach reach);
+
+    /** At the name's shard. */
+    Promise<Void> unregister(String name, Reach reach);
+
+    /** At every shard. */
+    Promise<List<Directory.Entry>> listShard(String prefix, String after, int limit, Reach reach);
+
+    /** At the shard of the session's name. */
+    Promise<Integer> holdSession(String holder, String name, int kernel);
+
+    /** At the shard of the vat that the new one goes beside. */
+    Remote buildBeside(String neighbour, Order order);
+
+    /** At the kernel that gets the vat. */
+    Remote build(Order order);
+
+    /** At the kernel that has the vat. */
+    Promise<Void> demolish(Remote root);
+
+    /** At the program's shard. */
+    Promise<ProgramInfo> release(String program, byte[] jar, Intent intent, Optional<List<String>> reach);
+
+    /** At the program's shard. */
+    Promise<ProgramInfo> revert(String program, Optional<Integer> version);
+
+    /** At every shard. */
+    Promise<List<ProgramInfo>> listProgramsOfShard();
+
+    /** At the program's shard: sends it to a kernel, now and whenever it changes. */
+    Promise<Void> subscribe(String program, int kernel);
+
+    /** At the program's shard: sends its present state to one kernel. */
+    Promise<Void> push(String program, int kernel, boolean withJars);
+
+    /** At a kernel that runs the program. */
+    Promise<Void> install(
+            String program, String current, Optional<String> staged, List<String> reach, List<byte[]> jars);
+}

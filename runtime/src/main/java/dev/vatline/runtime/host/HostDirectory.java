@@ -1,0 +1,83 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Directory;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.runtime.value.Packed;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.Values;
+import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.runtime.vat.TurnRunner;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** The directory as a vat or a client uses it: by calls on the host of its own kernel. */
+public final class HostDirectory implements Directory {
+    private final Scope scope;
+    private final FrontDesk desk;
+    private final String ownProgram;
+
+    /** {@code ownProgram} is the calling vat's deployed program, or empty. */
+    public HostDirectory(Scope scope, int kernel, String ownProgram) {
+        this.scope = scope;
+        this.desk = References.proxy(scope.handle(Names.host(kernel)), FrontDesk.class);
+        this.ownProgram = ownProgram;
+    }
+
+    @Override
+    public <T extends Remote> T lookup(String name, Class<T> type) {
+        return Promise.of(desk.lookup(name, ownProgram)).as(type);
+    }
+
+    @Override
+    public <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint) {
+        return create(name, type, blueprint, false);
+    }
+
+    @Override
+    public <T extends Remote> T getOrCreate(String name, Class<T> type, Blueprint blueprint) {
+        return create(name, type, blueprint, true);
+    }
+
+    @Override
+    public Promise<List<Entry>> list(String prefix, String after, int limit) {
+        return desk.list(prefix, after, limit, ownProgram);
+    }
+
+    @Override
+    public Promise<Void> end(String name) {
+        return desk.end(name, ownProgram);
+    }
+
+    /** See {@link FrontDesk#claimSession}. */
+    public Promise<Integer> claimSession(String name) {
+        return desk.claimSession(name);
+    }
+
+    /** For administration. It can be called, but not passed. */
+    public FrontDesk frontDesk() {
+        return desk;
+    }
+
+    private <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint, boolean mayExist) {
+        Blueprint.Placement placement = blueprint.placement();
+        try {
+            Order order = new Order(
+                    name,
+                    Objects.requireNonNullElse(blueprint.program(), ownProgram),
+                    blueprint.className(),
+                    type == Remote.class ? Optional.empty() : Optional.of(ObjectType.interfaceName(type)),
+                    Packed.of(Values.message(TurnRunner.CONSTRUCTOR, blueprint.arguments(), scope), scope),
+                    Optional.ofNullable(placement instanceof Blueprint.Placement.InRegion in ? in.region() : null),
+                    Optional.ofNullable(placement instanceof Blueprint.Placement.Beside beside ? beside.vat() : null),
+                    Optional.ofNullable(placement instanceof Blueprint.Placement.OnKernel on ? on.kernel() : null));
+            return Promise.of(desk.create(order, mayExist, ownProgram)).as(type);
+        } finally {
+            java.lang.ref.Reference.reachabilityFence(blueprint);
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Directory;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import java.util.List;
+
+/** A host's continuations. */
+interface HostSteps {
+    Promise<List<Directory.Entry>> mergeEntries(List<Promise<List<Directory.Entry>>> parts, int limit);
+
+    Promise<List<ProgramInfo>> mergePrograms(List<Promise<List<ProgramInfo>>> parts);
+
+    Remote registered(String name, Promise<Remote> built);
+
+    Promise<Void> unregisterBuilt(String name, Reach reach);
+
+    Remote neighbourBuilt(String neighbour, Promise<Remote> root, Order order);
+
+    Remote fetched(Order order, Promise<Void> program);
+
+    Remote constructed(Remote root, Promise<Remote> construction);
+
+    Promise<ProgramInfo> staged(String program);
+
+    Promise<ProgramInfo> switched(String program);
+}

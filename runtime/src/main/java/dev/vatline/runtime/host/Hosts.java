@@ -1,0 +1,82 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Values;
+import dev.vatline.runtime.vat.TurnScope;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's hosts, as one of them sees them during a turn. */
+public record Hosts(TurnScope scope, Topology topology) {
+    int ownKernel() {
+        return Names.maker(scope.delivery().object());
+    }
+
+    Host at(int kernel) {
+        return References.proxy(scope.handle(Names.host(kernel)), Host.class);
+    }
+
+    /** The host that has a name's row. */
+    Host shardOf(String name) {
+        return at(Math.floorMod(hash(name), topology.shards()));
+    }
+
+    <T> List<T> askEveryShard(Function<Host, T> question) {
+        return IntStream.range(0, topology.shards())
+                .mapToObj(this::at)
+                .map(question)
+                .toList();
+    }
+
+    /** The host of the kernel that gets a vat which is not placed beside another. */
+    Host chosenFor(Order order) {
+        List<String> regions = topology.regions();
+        if (order.kernel().isPresent()) {
+            int kernel = order.kernel().get();
+            if (kernel < 0 || kernel >= regions.size()) {
+                throw new Refusals.NoSuchPlace("there is no kernel " + kernel + ": there are " + regions.size());
+            }
+            return at(kernel);
+        }
+        int[] candidates = IntStream.range(0, regions.size())
+                .filter(kernel ->
+                        order.region().map(regions.get(kernel)::equals).orElse(true))
+                .toArray();
+        if (candidates.length == 0) {
+            throw new Refusals.NoSuchPlace("there is no region "
+                    + Values.quote(order.region().orElse("")) + ": there are " + new TreeSet<>(regions));
+        }
+        // With no region and no growth this is the name's shard, so a lookup adds no hop.
+        return at(candidates[Math.floorMod(hash(order.name()), candidates.length)]);
+    }
+
+    /** Empty for a kernel that is too new for this node's map. */
+    String regionOf(int kernel) {
+        List<String> regions = topology.regions();
+        return kernel < regions.size() ? regions.get(kernel) : "";
+    }
+
+    /** What the calling client may do, or null if a vat called. */
+    @Nullable
+    Grant grant() {
+        byte[] grant = scope.delivery().grant();
+        return grant == null ? null : Grant.decode(grant);
+    }
+
+    long nameOf(Remote reference) {
+        return References.exported(reference, scope).name();
+    }
+
+    /** Saved rows depend on this, so it can never change. {@code String.hashCode} is fixed by its specification. */
+    private static long hash(String name) {
+        long mixed = name.hashCode() * 0x9E37_79B9_7F4A_7C15L;
+        return ((mixed ^ (mixed >>> 32)) * 0xD6E8_FEB8_6659_FD93L) >>> 24;
+    }
+}

@@ -1,0 +1,133 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Directory;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.program.LoadedProgram;
+import dev.vatline.runtime.program.Meter;
+import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.program.ProgramRefused;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.Values;
+import dev.vatline.runtime.vat.Code;
+import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.runtime.vat.RowTable;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Runs the turns of one open kernel: finds each vat's code, and falls back on another version when it must. */
+public final class KernelPrograms implements Programs {
+    /** A program as this kernel has it. */
+    private record Installed(Installation installation, LoadedProgram current) {}
+
+    private final int kernel;
+    private final Topology topology;
+    private final Code classPath;
+    private final ProgramCache cache;
+    private final Function<TurnScope, Directory> directories = this::directory;
+
+    /** A copy of the host's rows, which it has this forget when it changes one. */
+    private final Map<String, Installed> installed = new HashMap<>();
+
+    public KernelPrograms(int kernel, Topology topology, Code classPath, ProgramCache cache) {
+        this.kernel = kernel;
+        this.topology = topology;
+        this.classPath = classPath;
+        this.cache = cache;
+    }
+
+    @Override
+    public Turn run(Delivery delivery) {
+        if (Names.isHost(delivery.object())) {
+            TurnScope scope = new TurnScope(delivery);
+            return new TurnRunner(scope, classPath)
+                    .runHost(SystemObject.class, host -> host.prepare(new Hosts(scope, topology), this), directories);
+        }
+        if (delivery.program().isEmpty()) {
+            return new TurnRunner(new TurnScope(delivery), classPath).run(directories);
+        }
+        try {
+            return runDeployed(delivery);
+        } catch (ProgramRefused error) {
+            // It passed where it was deployed, so this node differs from that one, or an initializer is erratic.
+            return Turn.failed(Outcomes.notRun(error, "vat " + delivery.vatName()));
+        }
+    }
+
+    ProgramCache cache() {
+        return cache;
+    }
+
+    void forget(String program) {
+        installed.remove(program);
+    }
+
+    private Turn runDeployed(Delivery delivery) {
+        Installed program = installed(delivery);
+        TurnRunner first = new TurnRunner(new TurnScope(delivery), program.current());
+        Turn turn = metered(first);
+        if (first.progress() == TurnRunner.Progress.STARTED) {
+            return turn;
+        }
+        // A kernel that has switched may call a method that only the staged version has. After a rollback, or an
+        // upgrade that removed something, saved state may need the version that wrote it.
+        List<String> others = new ArrayList<>();
+        program.installation().staged().ifPresent(others::add);
+        if (first.progress() == TurnRunner.Progress.STATE_UNREADABLE) {
+            others.addAll(program.installation().earlier());
+        }
+        for (String digest : others) {
+            TurnRunner other = new TurnRunner(new TurnScope(delivery), load(digest, delivery));
+            Turn attempt = metered(other);
+            if (other.progress() == TurnRunner.Progress.STARTED) {
+                return attempt;
+            }
+        }
+        return turn;
+    }
+
+    private Turn metered(TurnRunner runner) {
+        Meter.current().start();
+        return runner.run(directories);
+    }
+
+    private Installed installed(Delivery delivery) {
+        Installed program = installed.get(delivery.program());
+        if (program == null) {
+            Installation installation = (Installation) hostRow("installed", delivery.program(), delivery);
+            program = new Installed(installation, load(installation.current(), delivery));
+            installed.put(delivery.program(), program);
+        }
+        return program;
+    }
+
+    private LoadedProgram load(String digest, Delivery delivery) {
+        return cache.get(digest, () -> (byte[]) hostRow("jars", digest, delivery));
+    }
+
+    private static Object hostRow(String table, String key, Delivery delivery) {
+        ObjectType.TableSlot slot = Objects.requireNonNull(
+                ObjectType.of(SystemObject.class).tables().get(table));
+        Scope scope = new TurnScope(delivery);
+        Value row = delivery.hostRow(RowTable.wholeKey(slot, key, scope, new ArrayList<>()));
+        if (row == null) {
+            throw new ProgramRefused("this kernel does not have the program " + delivery.program());
+        }
+        return Objects.requireNonNull(Values.decode(row, slot.values(), scope));
+    }
+
+    private Directory directory(TurnScope scope) {
+        return new HostDirectory(scope, kernel, scope.delivery().program());
+    }
+}

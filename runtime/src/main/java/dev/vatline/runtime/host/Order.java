@@ -1,0 +1,21 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.runtime.value.Packed;
+import java.util.Optional;
+
+/**
+ * A request for a vat. At most one of the three placements is present.
+ *
+ * @param program empty for the nodes' class path
+ * @param interfaceName what its first object is exported under, if its class has several remote interfaces
+ * @param construction the message to its constructor
+ */
+public record Order(
+        String name,
+        String program,
+        String className,
+        Optional<String> interfaceName,
+        Packed construction,
+        Optional<String> region,
+        Optional<String> beside,
+        Optional<Integer> kernel) {}

@@ -1,0 +1,22 @@
+package dev.vatline.runtime.host;
+
+import java.util.List;
+
+/**
+ * A deployed program.
+ *
+ * @param version the one that runs. Versions are numbered from one.
+ * @param latestVersion the highest that is stored
+ * @param digest the running jar's SHA-256
+ * @param kernels how many kernels have it
+ * @param changing whether an upgrade or a rollback is under way
+ * @param reach the names of other programs' vats that its vats may use
+ */
+public record ProgramInfo(
+        String name,
+        int version,
+        int latestVersion,
+        String digest,
+        int kernels,
+        boolean changing,
+        List<String> reach) {}

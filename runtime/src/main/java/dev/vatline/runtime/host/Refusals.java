@@ -1,0 +1,68 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Refusal;
+
+/** The directory's errors. A failure's type is the name of one of these classes. */
+final class Refusals {
+    private static final int LONGEST_NAME_CHARS = 200;
+
+    private Refusals() {}
+
+    static void checkName(String what, String name) {
+        if (name == null
+                || name.isEmpty()
+                || name.length() > LONGEST_NAME_CHARS
+                || name.chars().anyMatch(character -> character == '*' || Character.isISOControl(character))) {
+            throw new BadName("a " + what + "'s name has from 1 to " + LONGEST_NAME_CHARS
+                    + " characters, and no * or control character");
+        }
+    }
+
+    static final class BadName extends Refusal {
+        BadName(String message) {
+            super(message);
+        }
+    }
+
+    static final class NotAllowed extends Refusal {
+        NotAllowed(String message) {
+            super(message);
+        }
+    }
+
+    static final class NoSuchVat extends Refusal {
+        NoSuchVat(String name) {
+            super("no vat is named " + name);
+        }
+    }
+
+    static final class VatExists extends Refusal {
+        VatExists(String name) {
+            super("a vat named " + name + " already exists");
+        }
+    }
+
+    static final class NoSuchPlace extends Refusal {
+        NoSuchPlace(String message) {
+            super(message);
+        }
+    }
+
+    static final class NoSuchProgram extends Refusal {
+        NoSuchProgram(String name) {
+            super("no program named " + name + " has been deployed");
+        }
+    }
+
+    static final class ProgramExists extends Refusal {
+        ProgramExists(String name) {
+            super("a different jar is already deployed as " + name + ": upgrade it, or choose another name");
+        }
+    }
+
+    static final class UpgradeRefused extends Refusal {
+        UpgradeRefused(String message) {
+            super(message);
+        }
+    }
+}

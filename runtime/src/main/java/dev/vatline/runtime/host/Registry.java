@@ -1,0 +1,188 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Table;
+import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.program.Upgrade;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The programs whose names hash to one host. It checks each version, and sends it to the kernels that run the program.
+ * A change has two rounds: every kernel gets the new version, and only then does any switch to it.
+ */
+record Registry(
+        Table<String, Registration> programs,
+        Table<String, Schema> schemas,
+        Table<String, byte[]> jars,
+        ProgramCache cache,
+        Hosts hosts,
+        Waits waits) {
+    /**
+     * One program. Versions count from one, and zero is none.
+     *
+     * @param digests of each version's jar
+     * @param changing from the start of a change until every kernel has switched
+     */
+    record Registration(
+            List<String> digests,
+            int current,
+            int previous,
+            int staged,
+            boolean changing,
+            List<Integer> kernels,
+            List<String> reach) {
+        String digest(int version) {
+            return digests.get(version - 1);
+        }
+    }
+
+    private static final int MOST_PROGRAMS_LISTED = 10_000;
+
+    Promise<ProgramInfo> release(String name, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach) {
+        String digest = Jar.digest(jar);
+        Registration before = programs.get(name);
+        if (intent == FrontDesk.Intent.DEPLOY && before == null) {
+            schemas.put(name, Schema.of(cache.get(digest, () -> jar).durableTypes()));
+            jars.put(digest, jar);
+            List<String> names = List.copyOf(reach.orElse(List.of()));
+            programs.put(name, new Registration(List.of(digest), 1, 0, 0, false, List.of(), names));
+            return info(name);
+        }
+        before = settled(name);
+        List<String> names = List.copyOf(reach.orElse(before.reach()));
+        if (digest.equals(before.digest(before.current()))) {
+            return change(name, before, before.digests(), before.current(), names);
+        }
+        if (intent == FrontDesk.Intent.DEPLOY) {
+            throw new Refusals.ProgramExists(name);
+        }
+        Schema saved = Objects.requireNonNull(schemas.get(name));
+        Upgrade upgrade =
+                new Upgrade(saved, Schema.of(cache.get(digest, () -> jar).durableTypes()));
+        List<String> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
+        if (!problems.isEmpty()) {
+            throw new Refusals.UpgradeRefused(String.join("\n", problems));
+        }
+        schemas.put(name, upgrade.merged());
+        jars.put(digest, jar);
+        List<String> digests = append(before.digests(), digest);
+        return change(name, before, digests, digests.size(), names);
+    }
+
+    Promise<ProgramInfo> revert(String name, Optional<Integer> version) {
+        Registration before = settled(name);
+        int target = version.orElse(before.previous());
+        if (target < 1 || target > before.digests().size()) {
+            throw new Refusals.UpgradeRefused(name + " has no "
+                    + version.map(number -> "version " + number).orElse("earlier version"));
+        }
+        return change(name, before, before.digests(), target, before.reach());
+    }
+
+    Promise<ProgramInfo> staged(String name) {
+        Registration at = registration(name);
+        int previous = at.staged() == at.current() ? at.previous() : at.current();
+        programs.put(name, new Registration(at.digests(), at.staged(), previous, 0, true, at.kernels(), at.reach()));
+        return pushToAll(name, at, false).switched(name);
+    }
+
+    Promise<ProgramInfo> switched(String name) {
+        Registration at = registration(name);
+        programs.put(
+                name, new Registration(at.digests(), at.current(), at.previous(), 0, false, at.kernels(), at.reach()));
+        return info(name);
+    }
+
+    Promise<Void> subscribe(String name, int kernel) {
+        Registration at = registration(name);
+        if (!at.kernels().contains(kernel)) {
+            List<Integer> kernels = append(at.kernels(), kernel);
+            programs.put(
+                    name,
+                    new Registration(
+                            at.digests(),
+                            at.current(),
+                            at.previous(),
+                            at.staged(),
+                            at.changing(),
+                            kernels,
+                            at.reach()));
+        }
+        return install(name, kernel, List.of(at.current(), at.staged()));
+    }
+
+    Promise<Void> push(String name, int kernel, boolean withJars) {
+        return install(name, kernel, withJars ? List.of(registration(name).staged()) : List.of());
+    }
+
+    List<ProgramInfo> list() {
+        return programs.read(programs.all(), MOST_PROGRAMS_LISTED).rows().stream()
+                .map(row -> info(row.key()).get())
+                .toList();
+    }
+
+    private Promise<ProgramInfo> change(
+            String name, Registration before, List<String> digests, int target, List<String> reach) {
+        programs.put(
+                name,
+                new Registration(digests, before.current(), before.previous(), target, true, before.kernels(), reach));
+        return pushToAll(name, before, true).staged(name);
+    }
+
+    /** Each push is a turn of its own, so that no turn holds a jar for every kernel. */
+    private HostSteps pushToAll(String name, Registration at, boolean withJars) {
+        Host self = hosts.at(hosts.ownKernel());
+        return waits.after(
+                at.kernels().stream()
+                        .map(kernel -> self.push(name, kernel, withJars))
+                        .toList(),
+                null);
+    }
+
+    private Promise<Void> install(String name, int kernel, List<Integer> versionsToSend) {
+        Registration at = registration(name);
+        List<byte[]> sent = versionsToSend.stream()
+                .filter(version -> version > 0)
+                .map(version -> Objects.requireNonNull(jars.get(at.digest(version))))
+                .toList();
+        Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
+        return hosts.at(kernel).install(name, at.digest(at.current()), staged, at.reach(), sent);
+    }
+
+    private Promise<ProgramInfo> info(String name) {
+        Registration at = registration(name);
+        return Promise.of(new ProgramInfo(
+                name,
+                at.current(),
+                at.digests().size(),
+                at.digest(at.current()),
+                at.kernels().size(),
+                at.changing(),
+                at.reach()));
+    }
+
+    private Registration settled(String name) {
+        Registration registration = registration(name);
+        if (registration.changing()) {
+            throw new Refusals.UpgradeRefused("an earlier change to " + name + " has not yet reached every kernel");
+        }
+        return registration;
+    }
+
+    private Registration registration(String name) {
+        Registration registration = programs.get(name);
+        if (registration == null) {
+            throw new Refusals.NoSuchProgram(name);
+        }
+        return registration;
+    }
+
+    private static <T> List<T> append(List<T> items, T last) {
+        return Stream.concat(items.stream(), Stream.of(last)).toList();
+    }
+}

@@ -1,0 +1,16 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Remote;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Lets the parts of a host save its steps. */
+interface Waits {
+    HostSteps after(Collection<? extends Remote> promises, @Nullable Duration timeout);
+
+    default HostSteps after(Remote promise) {
+        return after(List.of(promise), null);
+    }
+}

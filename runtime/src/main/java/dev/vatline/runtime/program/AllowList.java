@@ -1,0 +1,129 @@
+package dev.vatline.runtime.program;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The classes and members outside itself that a program may use. Names are internal ones, with slashes. */
+final class AllowList {
+    private static final Set<String> PACKAGES = words("", """
+            dev/vatline/api java/math java/time java/time/format java/time/temporal java/util/function java/util/regex
+            """);
+
+    private static final Set<String> CLASSES = union(
+            words("java/lang/", """
+                    Appendable AutoCloseable Boolean Byte CharSequence Character Class Cloneable Comparable Double Enum
+                    Float Integer Iterable Long Math Number Object Record Runnable Short StrictMath String StringBuilder
+                    System Throwable Void
+                    """), words("java/util/", """
+                    AbstractMap AbstractMap$SimpleEntry AbstractMap$SimpleImmutableEntry ArrayDeque ArrayList Arrays
+                    Base64 Base64$Decoder Base64$Encoder Collection Collections Comparator Currency Deque
+                    DoubleSummaryStatistics EnumMap EnumSet HashMap HashSet HexFormat IntSummaryStatistics Iterator
+                    LinkedHashMap LinkedHashSet LinkedList List ListIterator Locale LongSummaryStatistics Map Map$Entry
+                    NavigableMap NavigableSet Objects Optional OptionalDouble OptionalInt OptionalLong PrimitiveIterator
+                    PrimitiveIterator$OfDouble PrimitiveIterator$OfInt PrimitiveIterator$OfLong PriorityQueue Queue
+                    Random SequencedCollection SequencedMap SequencedSet Set SortedMap SortedSet SplittableRandom
+                    StringJoiner TreeMap TreeSet UUID concurrent/atomic/AtomicBoolean concurrent/atomic/AtomicInteger
+                    concurrent/atomic/AtomicLong concurrent/atomic/AtomicReference
+                    """), words("java/util/stream/", """
+                    BaseStream Collector Collector$Characteristics Collectors DoubleStream DoubleStream$Builder Gatherer
+                    Gatherers IntStream IntStream$Builder LongStream LongStream$Builder Stream Stream$Builder
+                    """), words("java/", """
+                    io/Serializable nio/ByteBuffer nio/ByteOrder nio/charset/Charset nio/charset/StandardCharsets
+                    security/GeneralSecurityException security/MessageDigest security/NoSuchAlgorithmException
+                    """));
+
+    /** Classes of which only these members are allowed. */
+    private static final Map<String, Set<String>> ONLY = Map.of(
+            "java/lang/System", words("", "arraycopy lineSeparator"),
+            "java/lang/Class",
+                    words("", "cast desiredAssertionStatus getEnumConstants getName getSimpleName isInstance"));
+
+    /** Members that are refused in every class that has them, with the reason. */
+    private static final Map<String, String> MEMBERS = reasons(Map.of(
+            "wait notify notifyAll parallel parallelStream parallelSort parallelPrefix parallelSetAll parallelMultiply"
+                    + " mapConcurrent",
+            "it uses threads",
+            "printStackTrace",
+            "it writes to the node's output",
+            "setDefault intern",
+            "it changes state that the whole process shares",
+            "allocateDirect",
+            "it allocates memory that cannot be metered"));
+
+    private static final Set<String> SYSTEM_PROPERTY_READERS =
+            words("java/lang/", "Boolean.getBoolean Integer.getInteger Long.getLong");
+
+    private static final Set<String> SUPERCLASSES = words("", """
+            java/lang/Object java/lang/Record java/lang/Enum java/lang/Throwable dev/vatline/api/Durable
+            dev/vatline/api/Refusal
+            """);
+
+    private static final Pattern THROWABLE = Pattern.compile("java/(lang|util|time)/\\w+(Exception|Error)");
+
+    private AllowList() {}
+
+    /** Whether a class with this name belongs to the JDK or to Vatline, whatever a jar says. */
+    static boolean isReserved(String name) {
+        return name.startsWith("java/")
+                || name.startsWith("dev/vatline/api/")
+                || name.startsWith("dev/vatline/runtime/");
+    }
+
+    static boolean allowsClass(String name) {
+        return CLASSES.contains(name)
+                || PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('/'))))
+                || THROWABLE.matcher(name).matches();
+    }
+
+    /** A subclass of anything else could reach its parent's members under a name that is not checked. */
+    static boolean allowsSuperclass(String name) {
+        return SUPERCLASSES.contains(name) || THROWABLE.matcher(name).matches();
+    }
+
+    /** Why a member is refused, or null if it is allowed. */
+    static @Nullable String objection(String owner, String member) {
+        if (!allowsClass(owner)) {
+            return "its class is not on the list of what programs may use";
+        }
+        Set<String> only = ONLY.get(owner);
+        if (only != null && !only.contains(member)) {
+            return "of that class, programs may use only " + new TreeSet<>(only);
+        }
+        return SYSTEM_PROPERTY_READERS.contains(owner + "." + member)
+                ? "it reads system properties"
+                : objection(member);
+    }
+
+    /** Why a member with this name is refused in every class outside the program, or null. */
+    static @Nullable String objection(String member) {
+        return MEMBERS.get(member);
+    }
+
+    static Set<String> words(String prefix, String text) {
+        return Pattern.compile("\\s+")
+                .splitAsStream(text.strip())
+                .map(prefix::concat)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private static Map<String, String> reasons(Map<String, String> byNames) {
+        Map<String, String> reasons = new HashMap<>();
+        byNames.forEach((names, reason) -> words("", names).forEach(name -> reasons.put(name, reason)));
+        return reasons;
+    }
+
+    @SafeVarargs
+    private static Set<String> union(Set<String>... sets) {
+        Set<String> all = new HashSet<>();
+        for (Set<String> set : sets) {
+            all.addAll(set);
+        }
+        return all;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.api.Durable;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.constantpool.Utf8Entry;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+
+/** Reads a program out of a jar: its durable classes, and the classes that they mention. The rest is never loaded. */
+public final class Jar {
+    /** Two versions must fit in one message. */
+    public static final int MAX_BYTES = 7 << 20;
+
+    private static final int MAX_UNPACKED_BYTES = 32 << 20;
+    private static final int MAX_HIERARCHY_DEPTH = 100;
+    private static final String DURABLE = Durable.class.getName().replace('.', '/');
+    private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<:(]+)[;<]");
+
+    private Jar() {}
+
+    public static String digest(byte[] jar) {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(jar));
+        } catch (NoSuchAlgorithmException error) {
+            throw new IllegalStateException(error);
+        }
+    }
+
+    /** The program's classes, by their internal names. */
+    static NavigableMap<String, ClassModel> programClasses(byte[] jar) {
+        Map<String, ClassModel> all = unpack(jar);
+        NavigableMap<String, ClassModel> reached = new TreeMap<>();
+        Deque<String> pending = new ArrayDeque<>();
+        all.keySet().stream().filter(name -> isDurable(name, all)).forEach(pending::add);
+        if (pending.isEmpty()) {
+            throw new ProgramRefused("the file is not a jar, or has no class that extends Durable");
+        }
+        while (!pending.isEmpty()) {
+            String name = pending.remove();
+            ClassModel model = all.get(name);
+            if (model != null && reached.put(name, model) == null) {
+                for (PoolEntry entry : model.constantPool()) {
+                    addMentioned(entry, pending);
+                }
+            }
+        }
+        return reached;
+    }
+
+    private static void addMentioned(PoolEntry entry, Deque<String> pending) {
+        if (entry instanceof ClassEntry type) {
+            pending.add(type.asInternalName());
+        } else if (entry instanceof Utf8Entry text && text.stringValue().indexOf(';') >= 0) {
+            for (Matcher found = CLASS_IN_SIGNATURE.matcher(text.stringValue()); found.find(); ) {
+                pending.add(found.group(1));
+            }
+        }
+    }
+
+    private static boolean isDurable(String name, Map<String, ClassModel> all) {
+        String level = name;
+        for (int depth = 0; depth < MAX_HIERARCHY_DEPTH && all.containsKey(level); depth++) {
+            level = all.get(level).superclass().map(ClassEntry::asInternalName).orElse("");
+        }
+        return level.equals(DURABLE);
+    }
+
+    private static Map<String, ClassModel> unpack(byte[] jar) {
+        if (jar.length > MAX_BYTES) {
+            throw new ProgramRefused("the jar is larger than " + (MAX_BYTES >> 20) + " MiB");
+        }
+        Map<String, ClassModel> classes = new TreeMap<>();
+        int room = MAX_UNPACKED_BYTES;
+        try (ZipInputStream in = new ZipInputStream(new ByteArrayInputStream(jar))) {
+            for (ZipEntry entry = in.getNextEntry(); entry != null; entry = in.getNextEntry()) {
+                byte[] bytes = in.readNBytes(room + 1);
+                room -= bytes.length;
+                if (room < 0) {
+                    throw new ProgramRefused("the jar unpacks to more than " + (MAX_UNPACKED_BYTES >> 20) + " MiB");
+                }
+                String file = entry.getName();
+                if (file.endsWith(".class") && !file.startsWith("META-INF/") && !AllowList.isReserved(file)) {
+                    ClassModel model = parse(file, bytes);
+                    if (file.equals(model.thisClass().asInternalName() + ".class")) {
+                        classes.put(model.thisClass().asInternalName(), model);
+                    }
+                }
+            }
+        } catch (IOException error) {
+            throw new ProgramRefused("the jar is damaged: " + error.getMessage());
+        }
+        return classes;
+    }
+
+    private static ClassModel parse(String file, byte[] bytes) {
+        try {
+            return ClassFile.of().parse(bytes);
+        } catch (IllegalArgumentException error) {
+            throw new ProgramRefused(file + " is not a class file that Java 25 can read: " + error.getMessage());
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.vatline.runtime.value;
+
+import java.lang.reflect.Array;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A list, set, queue or array. What is read can be changed, and keeps the order in which it was written.
+ *
+ * @param type the declared class
+ */
+public record ItemsShape(Class<?> type, Shape item) implements Shape {
+    static boolean covers(Class<?> type) {
+        return Collection.class.isAssignableFrom(type)
+                && (type.isAssignableFrom(ArrayList.class)
+                        || type.isAssignableFrom(LinkedHashSet.class)
+                        || type.isAssignableFrom(TreeSet.class)
+                        || type.isAssignableFrom(ArrayDeque.class));
+    }
+
+    @Override
+    public Object read(ValueReader in) {
+        in.startList();
+        List<@Nullable Object> items = new ArrayList<>();
+        while (in.nextItem()) {
+            items.add(in.value(item));
+        }
+        try {
+            return collect(items);
+        } catch (NullPointerException | ClassCastException error) {
+            throw ValueException.wrongType("an item cannot be kept in a " + describe());
+        }
+    }
+
+    @Override
+    public Object ofAbsent() {
+        return collect(new ArrayList<>());
+    }
+
+    @Override
+    public String describe() {
+        return type.isArray() ? item.describe() + "[]" : type.getSimpleName() + "<" + item.describe() + ">";
+    }
+
+    private Object collect(List<@Nullable Object> items) {
+        if (type.isInstance(items)) {
+            return items;
+        } else if (type.isAssignableFrom(LinkedHashSet.class)) {
+            return new LinkedHashSet<>(items);
+        } else if (type.isAssignableFrom(TreeSet.class)) {
+            return new TreeSet<>(items);
+        } else if (type.isAssignableFrom(ArrayDeque.class)) {
+            return new ArrayDeque<>(items);
+        }
+        Object array = Array.newInstance(type.componentType(), items.size());
+        for (int i = 0; i < items.size(); i++) {
+            Array.set(array, i, items.get(i));
+        }
+        return array;
+    }
+}

@@ -1,0 +1,47 @@
+package dev.vatline.runtime.value;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
+
+/** A map. It is written as fields if its keys are strings, and otherwise as a list of pairs. */
+public record MapShape(boolean sorted, Shape key, Shape value) implements Shape {
+    @Override
+    public Object read(ValueReader in) {
+        Map<@Nullable Object, @Nullable Object> map = ofAbsent();
+        if (in.token() == JsonToken.START_OBJECT) {
+            for (String name = in.nextField(); name != null; name = in.nextField()) {
+                if (key != Scalar.STRING && key != Scalar.ANY) {
+                    throw ValueException.wrongType("expected " + describe() + " as a list of [key, value] pairs");
+                }
+                map.put(name, in.value(value));
+            }
+            return map;
+        }
+        in.expect(JsonToken.START_ARRAY, "a map");
+        while (in.nextItem()) {
+            in.startList();
+            Object entryKey = in.nextValue(key);
+            if (sorted && !(entryKey instanceof Comparable)) {
+                throw ValueException.wrongType("a key of a sorted map cannot be compared");
+            }
+            map.put(entryKey, in.nextValue(value));
+            if (in.nextItem()) {
+                throw ValueException.wrongType("a map's entry has more than a key and a value");
+            }
+        }
+        return map;
+    }
+
+    @Override
+    public Map<@Nullable Object, @Nullable Object> ofAbsent() {
+        return sorted ? new TreeMap<>() : new LinkedHashMap<>();
+    }
+
+    @Override
+    public String describe() {
+        return (sorted ? "SortedMap<" : "Map<") + key.describe() + ", " + value.describe() + ">";
+    }
+}

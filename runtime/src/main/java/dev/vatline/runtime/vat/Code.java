@@ -1,0 +1,46 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Durable;
+import dev.vatline.runtime.value.ValueException;
+import dev.vatline.runtime.value.Values;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The classes that a turn runs: one version of a deployed program, or the node's class path. */
+public interface Code {
+    /**
+     * The {@link Durable} class that is saved under a name.
+     *
+     * @throws ValueException if there is none
+     */
+    Class<?> durableClass(String savedName);
+
+    /** Throws if the turn has used more than it may, even if the program caught that error. */
+    default void checkBudget() {}
+
+    /** The classes of a loader, which are trusted. */
+    static Code of(ClassLoader loader) {
+        Map<String, Class<?>> found = new ConcurrentHashMap<>();
+        return name -> {
+            Class<?> type = found.get(name);
+            if (type == null) {
+                type = load(loader, name);
+                found.put(name, type);
+            }
+            return type;
+        };
+    }
+
+    private static Class<?> load(ClassLoader loader, String name) {
+        try {
+            Class<?> type = Class.forName(name, false, loader);
+            if (Durable.class.isAssignableFrom(type)) {
+                return type;
+            }
+            throw ValueException.unsupported(name + " does not extend Durable");
+        } catch (ClassNotFoundException | LinkageError error) {
+            throw ValueException.unsupported("the nodes' class path has no class " + Values.quote(name)
+                    + ": if it is in a deployed program, name that program");
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.runtime.value.EnumShape;
+import dev.vatline.runtime.value.RecordShape;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Scalar;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.Shape;
+import dev.vatline.runtime.value.ValueException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a table's keys so that their bytes sort as the keys do. Every key starts with {@link #START}. */
+public final class KeyCodec {
+    /** Parts a table's name from its keys. No name has a byte this low. */
+    static final byte START = 1;
+
+    private static final Set<Scalar> SCALARS = Set.of(
+            Scalar.BOOLEAN,
+            Scalar.BYTE,
+            Scalar.SHORT,
+            Scalar.INT,
+            Scalar.LONG,
+            Scalar.STRING,
+            Scalar.BYTES,
+            Scalar.UNIQUE_ID,
+            Scalar.INSTANT,
+            Scalar.DATE);
+
+    private static final int MAX_NESTING = 8;
+
+    /** In a string, a zero byte is followed by one of these. */
+    private static final int END = 1;
+
+    private static final int ESCAPED_ZERO = 0xFF;
+
+    private final Shape shape;
+
+    KeyCodec(Shape shape) {
+        this.shape = shape;
+        check(shape, 0);
+    }
+
+    public Shape shape() {
+        return shape;
+    }
+
+    /** Writes a key, and adds the names in it to {@code mentioned}. */
+    void write(Object key, Encoder out, Scope scope, List<Long> mentioned) {
+        write(shape, key, out.tag(START), scope, mentioned);
+    }
+
+    /** Writes the bytes that every key with these leading parts starts with. */
+    void writePrefix(Object[] parts, Encoder out, Scope scope) {
+        out.tag(START);
+        if (shape == Scalar.STRING && parts.length == 1) {
+            escape(utf8((String) parts[0]), out);
+            return;
+        }
+        if (!(shape instanceof RecordShape record)
+                || parts.length > record.components().size()) {
+            throw ValueException.wrongType("a key of type " + shape.describe() + " has no such leading parts");
+        }
+        for (int i = 0; i < parts.length; i++) {
+            write(record.components().get(i), parts[i], out, scope, new ArrayList<>());
+        }
+    }
+
+    /** Reads the key whose {@link #START} is at {@code offset}. */
+    Object read(byte[] bytes, int offset, Scope scope) {
+        return read(shape, ByteBuffer.wrap(bytes).position(offset + 1), scope);
+    }
+
+    private static void check(Shape shape, int nesting) {
+        switch (shape) {
+            case Shape.Primitive primitive -> check(primitive.scalar(), nesting);
+            case Scalar scalar when SCALARS.contains(scalar) -> {}
+            case EnumShape _, Shape.RemoteOf _, Shape.PromiseOf _ -> {}
+            case RecordShape record
+            when nesting < MAX_NESTING -> record.components().forEach(part -> check(part, nesting + 1));
+            default -> throw ValueException.unsupported(shape.describe() + " cannot be a table's key, or part of one");
+        }
+    }
+
+    private static void write(Shape shape, @Nullable Object key, Encoder out, Scope scope, List<Long> mentioned) {
+        if (key == null) {
+            throw ValueException.wrongType("a table's key cannot be null, or contain one");
+        }
+        switch (shape) {
+            case Shape.Primitive primitive -> writeScalar(primitive.scalar(), key, out);
+            case Scalar scalar -> writeScalar(scalar, key, out);
+            case EnumShape constants -> writeScalar(Scalar.STRING, constants.nameOf((Enum<?>) key), out);
+            case RecordShape record -> {
+                for (int i = 0; i < record.components().size(); i++) {
+                    write(record.components().get(i), record.record().component(key, i), out, scope, mentioned);
+                }
+            }
+            default -> {
+                long name = scope.mention(References.exported((Remote) key, scope));
+                mentioned.add(name);
+                writeLong(name, out);
+            }
+        }
+    }
+
+    private static void writeScalar(Scalar scalar, Object key, Encoder out) {
+        switch (scalar) {
+            case BOOLEAN -> out.flag((Boolean) key);
+            case STRING -> escape(utf8((String) key), out).tag(0).tag(END);
+            case BYTES -> escape((byte[]) key, out).tag(0).tag(END);
+            case UNIQUE_ID -> {
+                // Unsigned, so that they sort as their text does.
+                writeLong(((UUID) key).getMostSignificantBits() ^ Long.MIN_VALUE, out);
+                writeLong(((UUID) key).getLeastSignificantBits() ^ Long.MIN_VALUE, out);
+            }
+            case INSTANT -> {
+                Instant time = (Instant) key;
+                writeLong(time.getEpochSecond(), out);
+                writeLong(time.getNano(), out);
+            }
+            case DATE -> writeLong(((LocalDate) key).toEpochDay(), out);
+            default -> writeLong(((Number) key).longValue(), out);
+        }
+    }
+
+    private static Object read(Shape shape, ByteBuffer in, Scope scope) {
+        return switch (shape) {
+            case Shape.Primitive primitive -> readScalar(primitive.scalar(), in);
+            case Scalar scalar -> readScalar(scalar, in);
+            case EnumShape constants -> constants.constant((String) readScalar(Scalar.STRING, in));
+            case RecordShape record -> {
+                @Nullable Object[] parts = new Object[record.components().size()];
+                for (int i = 0; i < parts.length; i++) {
+                    parts[i] = read(record.components().get(i), in, scope);
+                }
+                yield record.record().make(parts);
+            }
+            case Shape.RemoteOf(Class<?> type) ->
+                References.proxy(scope.handle(readLong(in)), type.asSubclass(Remote.class));
+            case Shape.PromiseOf(Shape value) -> References.promise(scope.handle(readLong(in)), value);
+            default -> throw new AssertionError(shape);
+        };
+    }
+
+    private static Object readScalar(Scalar scalar, ByteBuffer in) {
+        return switch (scalar) {
+            case BOOLEAN -> in.get() == 1;
+            case STRING -> new String(unescape(in), StandardCharsets.UTF_8);
+            case BYTES -> unescape(in);
+            case UNIQUE_ID -> new UUID(in.getLong(), in.getLong());
+            case INSTANT -> Instant.ofEpochSecond(readLong(in), readLong(in));
+            case DATE -> LocalDate.ofEpochDay(readLong(in));
+            default -> scalar.narrow(readLong(in));
+        };
+    }
+
+    private static void writeLong(long number, Encoder out) {
+        long unsigned = number ^ Long.MIN_VALUE;
+        for (int shift = Long.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+            out.tag((int) (unsigned >>> shift));
+        }
+    }
+
+    private static long readLong(ByteBuffer in) {
+        return in.getLong() ^ Long.MIN_VALUE;
+    }
+
+    /** Half of a surrogate pair would be written as a question mark, and two keys would become one. */
+    private static byte[] utf8(String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        if (!new String(bytes, StandardCharsets.UTF_8).equals(text)) {
+            throw ValueException.wrongType("a table's key has half of a surrogate pair");
+        }
+        return bytes;
+    }
+
+    private static Encoder escape(byte[] bytes, Encoder out) {
+        for (byte next : bytes) {
+            out.tag(next);
+            if (next == 0) {
+                out.tag(ESCAPED_ZERO);
+            }
+        }
+        return out;
+    }
+
+    private static byte[] unescape(ByteBuffer in) {
+        Encoder bytes = new Encoder();
+        for (byte next = in.get(); next != 0 || in.get() != END; next = in.get()) {
+            bytes.tag(next);
+        }
+        return bytes.finish();
+    }
+}

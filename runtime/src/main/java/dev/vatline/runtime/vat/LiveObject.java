@@ -1,0 +1,115 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Durable;
+import dev.vatline.runtime.value.RemoteType;
+import dev.vatline.runtime.value.ValueException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An object for the length of one turn: the turn's own, or one that it made. */
+final class LiveObject {
+    private final long name;
+    private final ObjectType type;
+    private @Nullable Durable<?> instance;
+    private @Nullable String chosenInterface;
+    private @Nullable RemoteType exported;
+
+    /** Saved by another version of the program. They are kept, so that an upgrade can be rolled back. */
+    private Map<String, @Nullable Object> foreignFields = Map.of();
+
+    LiveObject(long name, ObjectType type, @Nullable String chosenInterface) {
+        this.name = name;
+        this.type = type;
+        this.chosenInterface = chosenInterface;
+    }
+
+    long name() {
+        return name;
+    }
+
+    ObjectType type() {
+        return type;
+    }
+
+    boolean isBorn() {
+        return instance != null;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean is(Object object) {
+        return instance == object;
+    }
+
+    Durable<?> instance() {
+        return Objects.requireNonNull(instance);
+    }
+
+    void bind(Durable<?> object) {
+        instance = object;
+    }
+
+    /** Makes the instance, with its tables but none of its other fields. */
+    void restore(TurnScope scope) {
+        Durable<?> object = type.allocate();
+        instance = object;
+        for (ObjectType.TableSlot table : type.tables().values()) {
+            ObjectType.set(table.field(), object, new RowTable<>(scope, object, table));
+        }
+    }
+
+    @Nullable
+    String chosenInterface() {
+        return chosenInterface;
+    }
+
+    /** The interface that can be called. Asking fixes it. */
+    RemoteType exported() {
+        if (exported == null) {
+            exported = chosenInterface == null ? RemoteType.exportedBy(type.type()) : RemoteType.of(chosen());
+        }
+        return exported;
+    }
+
+    /** A creator's choice of interface counts only if the class has several. */
+    void exportAtBirth() {
+        if (RemoteType.implementedBy(type.type()).size() < 2) {
+            chosenInterface = null;
+        }
+        exported();
+    }
+
+    /** Chooses the interface, or checks that the one that was chosen covers it. */
+    void exportAs(Class<?> remote) {
+        if (exported == null) {
+            if (!RemoteType.implementedBy(type.type()).equals(List.of(remote))) {
+                chosenInterface = ObjectType.interfaceName(remote);
+            }
+            exported();
+        } else if (!remote.isAssignableFrom(exported.type())) {
+            throw ValueException.unsupported("this " + type.type().getSimpleName() + " is already exported as "
+                    + exported.type().getSimpleName() + ": another interface needs another object");
+        }
+    }
+
+    Map<String, @Nullable Object> foreignFields() {
+        return foreignFields;
+    }
+
+    void keepForeignField(String field, @Nullable Object value) {
+        if (foreignFields.isEmpty()) {
+            foreignFields = new LinkedHashMap<>();
+        }
+        foreignFields.put(field, value);
+    }
+
+    private Class<?> chosen() {
+        Class<?> remote = type.interfaces().get(chosenInterface);
+        if (remote == null) {
+            throw ValueException.unsupported(type.savedName() + " does not implement " + chosenInterface);
+        }
+        return remote;
+    }
+}

@@ -1,0 +1,202 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Durable;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.runtime.value.RemoteType;
+import dev.vatline.runtime.value.SavedNames;
+import dev.vatline.runtime.value.Shape;
+import dev.vatline.runtime.value.Shapes;
+import dev.vatline.runtime.value.ValueException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What is saved of a {@link Durable} class, and what can be called on it. */
+public final class ObjectType {
+    /** A field that is saved with the object. */
+    public record Slot(String name, Field field, Shape shape) {}
+
+    /** A field that is a table. */
+    public record TableSlot(String name, Field field, KeyCodec keys, Shape values) {}
+
+    private static final ClassValue<ObjectType> TYPES = new ClassValue<>() {
+        @Override
+        protected ObjectType computeValue(Class<?> type) {
+            return new ObjectType(type);
+        }
+    };
+
+    private final Class<?> type;
+    private final String savedName;
+    private final Map<String, Slot> slots = new LinkedHashMap<>();
+    private final Map<String, TableSlot> tables = new LinkedHashMap<>();
+    private final @Nullable RemoteType steps;
+    private final Constructor<?> blank;
+
+    private ObjectType(Class<?> type) {
+        this.type = type;
+        if (type.isAnonymousClass()
+                || type.isLocalClass()
+                || (type.isMemberClass() && !Modifier.isStatic(type.getModifiers()))) {
+            throw ValueException.unsupported(type.getName() + " must be a top-level or a static nested class");
+        }
+        if (Modifier.isAbstract(type.getModifiers())) {
+            throw ValueException.unsupported(type.getName() + " is abstract");
+        }
+        savedName = SavedNames.ofClass(type);
+        for (Class<?> level = type; level != Durable.class; level = level.getSuperclass()) {
+            for (Field field : level.getDeclaredFields()) {
+                if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0) {
+                    add(field);
+                }
+            }
+        }
+        steps = stepsOf(type);
+        blank = blankConstructor(type);
+    }
+
+    /** Throws a {@link ValueException} if the class cannot be saved. */
+    public static ObjectType of(Class<?> type) {
+        return TYPES.get(type);
+    }
+
+    public Class<?> type() {
+        return type;
+    }
+
+    public String savedName() {
+        return savedName;
+    }
+
+    public Map<String, Slot> slots() {
+        return slots;
+    }
+
+    public Map<String, TableSlot> tables() {
+        return tables;
+    }
+
+    public @Nullable RemoteType steps() {
+        return steps;
+    }
+
+    /** The name by which saved state says which interface an object was exported under. */
+    public static String interfaceName(Class<?> remote) {
+        return SavedNames.of(remote, remote.getSimpleName());
+    }
+
+    /** Every remote interface that an object of this class can be exported under, by that name. */
+    public Map<String, Class<?>> interfaces() {
+        Map<String, Class<?>> all = new LinkedHashMap<>();
+        Deque<Class<?>> pending = new ArrayDeque<>(RemoteType.implementedBy(type));
+        while (!pending.isEmpty()) {
+            Class<?> next = pending.remove();
+            if (next != Remote.class && Remote.class.isAssignableFrom(next)) {
+                Class<?> twin = all.put(interfaceName(next), next);
+                if (twin != null && twin != next) {
+                    throw ValueException.unsupported(savedName + " has two interfaces named " + interfaceName(next));
+                }
+                pending.addAll(List.of(next.getInterfaces()));
+            }
+        }
+        return all;
+    }
+
+    /** An instance on which no constructor has run. */
+    Durable<?> allocate() {
+        try {
+            return (Durable<?>) blank.newInstance();
+        } catch (ReflectiveOperationException error) {
+            throw new IllegalStateException("cannot allocate " + savedName, error);
+        }
+    }
+
+    static @Nullable Object get(Field field, Object instance) {
+        try {
+            return field.get(instance);
+        } catch (IllegalAccessException error) {
+            throw new IllegalStateException(error);
+        }
+    }
+
+    static void set(Field field, Object instance, @Nullable Object value) {
+        try {
+            field.set(instance, value);
+        } catch (IllegalAccessException error) {
+            throw new IllegalStateException(error);
+        }
+    }
+
+    private void add(Field field) {
+        String name = SavedNames.of(field, field.getName());
+        try {
+            if (slots.containsKey(name) || tables.containsKey(name)) {
+                throw ValueException.unsupported("another field is saved under the same name");
+            }
+            if (name.isEmpty() || name.chars().anyMatch(Character::isISOControl)) {
+                throw ValueException.unsupported("its saved name is empty or has a control character");
+            }
+            field.setAccessible(true);
+            if (field.getGenericType() instanceof ParameterizedType table && field.getType() == Table.class) {
+                Type[] arguments = table.getActualTypeArguments();
+                tables.put(
+                        name,
+                        new TableSlot(name, field, new KeyCodec(Shapes.of(arguments[0])), Shapes.of(arguments[1])));
+            } else {
+                slots.put(name, new Slot(name, field, Shapes.of(field.getGenericType())));
+            }
+        } catch (ValueException error) {
+            throw error.in("field " + type.getSimpleName() + "." + field.getName());
+        }
+    }
+
+    private static @Nullable RemoteType stepsOf(Class<?> type) {
+        Type steps = stepsArgument(type);
+        if (steps == Void.class) {
+            return null;
+        }
+        if (steps instanceof Class<?> declared && declared.isInterface() && declared.isAssignableFrom(type)) {
+            if (Remote.class.isAssignableFrom(declared)) {
+                throw ValueException.unsupported(declared.getSimpleName() + " lists steps, so it cannot extend Remote");
+            }
+            return RemoteType.of(declared);
+        }
+        throw ValueException.unsupported(type.getSimpleName()
+                + " must extend Durable<Void>, or Durable<S> where S is an interface that it implements");
+    }
+
+    /** Durable's type argument, as {@code type} sees it. */
+    private static Type stepsArgument(Class<?> type) {
+        if (type == Durable.class) {
+            return type.getTypeParameters()[0];
+        }
+        Type inParent = stepsArgument(type.getSuperclass());
+        int index = List.<Type>of(type.getSuperclass().getTypeParameters()).indexOf(inParent);
+        return index >= 0 && type.getGenericSuperclass() instanceof ParameterizedType parent
+                ? parent.getActualTypeArguments()[index]
+                : inParent;
+    }
+
+    /** The JDK supports this class for libraries that restore objects, but the compiler warns of any mention of it. */
+    private static Constructor<?> blankConstructor(Class<?> type) {
+        try {
+            Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
+            return (Constructor<?>) factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
+                    .invoke(
+                            factory.getMethod("getReflectionFactory").invoke(null),
+                            type,
+                            Object.class.getConstructor());
+        } catch (ReflectiveOperationException error) {
+            throw new IllegalStateException("this JDK lacks the module jdk.unsupported", error);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Cursor;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Table;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.ValueException;
+import dev.vatline.runtime.value.ValueWriter;
+import dev.vatline.runtime.value.Values;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A table during one turn: its saved rows, under the changes that the turn has made. */
+public final class RowTable<K, V> implements Table<K, V> {
+    static final int MAX_PAGE_ROWS = 10_000;
+
+    private static final byte[] LOWEST = {KeyCodec.START};
+    private static final byte[] PAST_HIGHEST = {KeyCodec.START + 1};
+
+    private final TurnScope scope;
+    private final Durable<?> owner;
+
+    /** A new object's table learns which field it is on first use. */
+    private ObjectType.@Nullable TableSlot slot;
+
+    /** By whole key. Empty is a removal. */
+    private final NavigableMap<byte[], Optional<Value>> changes = new TreeMap<>(Arrays::compareUnsigned);
+
+    RowTable(TurnScope scope, Durable<?> owner, ObjectType.@Nullable TableSlot slot) {
+        this.scope = scope;
+        this.owner = owner;
+        this.slot = slot;
+    }
+
+    /** The key under which the kernel has a row. */
+    public static byte[] wholeKey(ObjectType.TableSlot table, Object key, Scope scope, List<Long> mentioned) {
+        byte[] name = table.name().getBytes(StandardCharsets.UTF_8);
+        Encoder out = new Encoder().raw(name, 0, name.length);
+        table.keys().write(key, out, scope, mentioned);
+        if (out.size() > Limits.KEY_BYTES) {
+            throw new ValueException(
+                    ValueException.Kind.TOO_LARGE,
+                    "a key of table " + table.name() + " is larger than " + Limits.KEY_BYTES + " bytes");
+        }
+        return out.finish();
+    }
+
+    @Override
+    public @Nullable V get(K key) {
+        Value row = row(key);
+        return row == null ? null : value(row);
+    }
+
+    @Override
+    public boolean containsKey(K key) {
+        return row(key) != null;
+    }
+
+    @Override
+    public void put(K key, V value) {
+        Objects.requireNonNull(value, "a table's value cannot be null");
+        List<Long> inKey = new ArrayList<>();
+        byte[] whole = wholeKey(slot(), key, scope, inKey);
+        Value row = ValueWriter.write(scope, out -> {
+            out.value(value);
+            inKey.forEach(out::keep);
+        });
+        change(whole, Optional.of(row));
+    }
+
+    @Override
+    public void remove(K key) {
+        change(wholeKey(slot(), key, scope, new ArrayList<>()), Optional.empty());
+    }
+
+    @Override
+    public Cursor range(@Nullable K from, @Nullable K to) {
+        return new Cursor(bound(from, LOWEST), bound(to, PAST_HIGHEST), false);
+    }
+
+    @Override
+    public Cursor startingWith(Object... parts) {
+        Encoder out = new Encoder();
+        slot().keys().writePrefix(parts, out, scope);
+        byte[] from = out.finish();
+        int length = from.length;
+        while (from[length - 1] == (byte) 0xFF) {
+            length--;
+        }
+        byte[] to = Arrays.copyOf(from, length);
+        to[length - 1]++;
+        return new Cursor(from, to, false);
+    }
+
+    @Override
+    public Page<K, V> read(Cursor cursor, int limit) {
+        if (limit < 1 || limit > MAX_PAGE_ROWS) {
+            throw new IllegalArgumentException("a page has from 1 to " + MAX_PAGE_ROWS + " rows, not " + limit);
+        }
+        byte[] name = slot().name().getBytes(StandardCharsets.UTF_8);
+        NavigableMap<byte[], Value> found =
+                scan(join(name, cursor.from()), join(name, cursor.to()), limit + 1, cursor.descending());
+        List<Row<K, V>> rows = new ArrayList<>();
+        Cursor rest = cursor;
+        for (Map.Entry<byte[], Value> row : found.entrySet()) {
+            if (rows.size() == limit) {
+                break;
+            }
+            byte[] whole = row.getKey();
+            rows.add(new Row<>(key(whole, name.length), value(row.getValue())));
+            rest = cursor.descending()
+                    ? new Cursor(cursor.from(), Arrays.copyOfRange(whole, name.length, whole.length), true)
+                    : new Cursor(Arrays.copyOfRange(whole, name.length, whole.length + 1), cursor.to(), false);
+        }
+        return new Page<>(rows, rest, found.size() > limit);
+    }
+
+    /** Adds this turn's changes to its acts. */
+    void save() {
+        long object = scope.live(owner).name();
+        changes.forEach((key, row) -> scope.add(
+                new Act.Put(object, key, row.orElse(null)),
+                key.length + row.map(Value::sizeBytes).orElse(0)));
+    }
+
+    /** At least the first {@code count} rows of a range, if it has that many, in the order of reading. */
+    private NavigableMap<byte[], Value> scan(byte[] from, byte[] to, int count, boolean descending) {
+        NavigableMap<byte[], Value> found = new TreeMap<>(Arrays::compareUnsigned);
+        if (Arrays.compareUnsigned(from, to) >= 0) {
+            return found;
+        }
+        // Changes past the count-th new row cannot reach the page, and each removal before it can hide a saved row.
+        NavigableMap<byte[], Optional<Value>> changed = changes.subMap(from, true, to, false);
+        List<byte[]> removed = new ArrayList<>();
+        for (var change : (descending ? changed.descendingMap() : changed).entrySet()) {
+            if (found.size() == count) {
+                break;
+            }
+            change.getValue()
+                    .ifPresentOrElse(row -> found.put(change.getKey(), row), () -> removed.add(change.getKey()));
+        }
+        if (scope.isSaved(owner)) {
+            for (Delivery.SavedRow row : scope.delivery().rows(from, to, count + removed.size(), descending)) {
+                found.putIfAbsent(row.key(), row.value());
+            }
+        }
+        removed.forEach(found::remove);
+        return descending ? found.descendingMap() : found;
+    }
+
+    private @Nullable Value row(K key) {
+        byte[] whole = wholeKey(slot(), key, scope, new ArrayList<>());
+        if (changes.containsKey(whole)) {
+            return changes.get(whole).orElse(null);
+        }
+        return scope.isSaved(owner) ? scope.delivery().row(whole) : null;
+    }
+
+    private void change(byte[] whole, Optional<Value> row) {
+        if (changes.isEmpty()) {
+            scope.changed(this, owner);
+        }
+        changes.put(whole, row);
+    }
+
+    @SuppressWarnings("unchecked")
+    private K key(byte[] whole, int offset) {
+        try {
+            return (K) slot().keys().read(whole, offset, scope);
+        } catch (ValueException error) {
+            throw unreadable(error);
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    private V value(Value row) {
+        try {
+            return (V) Objects.requireNonNull(Values.decode(row, slot().values(), scope));
+        } catch (ValueException error) {
+            throw unreadable(error);
+        }
+    }
+
+    private ValueException unreadable(ValueException error) {
+        scope.metUnreadableRow();
+        return error.in("a row of table " + slot().name());
+    }
+
+    private byte[] bound(@Nullable K key, byte[] open) {
+        if (key == null) {
+            return open.clone();
+        }
+        Encoder out = new Encoder();
+        slot().keys().write(key, out, scope, new ArrayList<>());
+        return out.finish();
+    }
+
+    /** A cursor can come from anyone, and must not reach into another table. */
+    private static byte[] join(byte[] name, byte[] bound) {
+        if (Arrays.compareUnsigned(bound, LOWEST) < 0 || Arrays.compareUnsigned(bound, PAST_HIGHEST) > 0) {
+            throw ValueException.wrongType("this cursor was not made by a table");
+        }
+        byte[] whole = Arrays.copyOf(name, name.length + bound.length);
+        System.arraycopy(bound, 0, whole, name.length, bound.length);
+        return whole;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private ObjectType.TableSlot slot() {
+        if (slot == null) {
+            slot = ObjectType.of(owner.getClass()).tables().values().stream()
+                    .filter(table -> ObjectType.get(table.field(), owner) == this)
+                    .findFirst()
+                    .orElseThrow(() -> ValueException.unsupported("table() must be the initial value of a field"));
+        }
+        return slot;
+    }
+}

@@ -1,0 +1,98 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Scalar;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.ValueException;
+import dev.vatline.runtime.value.ValueReader;
+import dev.vatline.runtime.value.ValueWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object's saved form: a list of the format's version, its class, the interface that it was exported under (null
+ * for its class's only one) and its fields by name (null for a vat's first object, until its constructor has run).
+ */
+public final class SavedState {
+    private static final int VERSION = 1;
+
+    private SavedState() {}
+
+    /** The state of a vat's first object, which only a constructor's message can reach. */
+    public static Value unborn(String className, @Nullable String interfaceName, Scope scope) {
+        return ValueWriter.write(scope, out -> {
+            writeHeader(className, interfaceName, out);
+            out.value(null);
+            out.endList();
+        });
+    }
+
+    static Value write(LiveObject object, Scope scope) {
+        return ValueWriter.write(scope, out -> {
+            writeHeader(object.type().savedName(), object.chosenInterface(), out);
+            out.startFields();
+            for (ObjectType.Slot slot : object.type().slots().values()) {
+                try {
+                    out.field(slot.name(), ObjectType.get(slot.field(), object.instance()));
+                } catch (ValueException error) {
+                    throw error.in(place(object.type(), slot.name()));
+                }
+            }
+            object.foreignFields().forEach(out::field);
+            out.endFields();
+            out.endList();
+        });
+    }
+
+    static LiveObject read(Value state, long name, Code code, TurnScope scope) {
+        return ValueReader.read(state, scope, in -> {
+            in.startList();
+            if (!Objects.equals(in.nextValue(Scalar.INT), VERSION)) {
+                throw ValueException.unsupported("the object was saved by a newer version of Vatline");
+            }
+            ObjectType type = ObjectType.of(code.durableClass(in.nextText()));
+            LiveObject object = new LiveObject(name, type, (String) in.nextValue(Scalar.STRING));
+            if (in.nextItem() && !in.isNull()) {
+                object.restore(scope);
+                readFields(in, object);
+            }
+            return object;
+        });
+    }
+
+    private static void readFields(ValueReader in, LiveObject object) {
+        Map<String, ObjectType.Slot> slots = object.type().slots();
+        List<ObjectType.Slot> absent = new ArrayList<>(slots.values());
+        in.startFields();
+        for (String name = in.nextField(); name != null; name = in.nextField()) {
+            ObjectType.Slot slot = slots.get(name);
+            try {
+                if (slot == null) {
+                    object.keepForeignField(name, in.value(Scalar.ANY));
+                } else {
+                    ObjectType.set(slot.field(), object.instance(), in.value(slot.shape()));
+                    absent.remove(slot);
+                }
+            } catch (ValueException error) {
+                throw error.in(place(object.type(), name));
+            }
+        }
+        for (ObjectType.Slot slot : absent) {
+            ObjectType.set(slot.field(), object.instance(), slot.shape().ofAbsent());
+        }
+    }
+
+    private static void writeHeader(String className, @Nullable String interfaceName, ValueWriter out) {
+        out.startList(4);
+        out.value(VERSION);
+        out.value(className);
+        out.value(interfaceName);
+    }
+
+    private static String place(ObjectType type, String field) {
+        return "field " + type.type().getSimpleName() + "." + field;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.RemoteMethod;
+import dev.vatline.runtime.value.RemoteType;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.ValueException;
+import dev.vatline.runtime.value.Values;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A continuation that a turn is saving, and the handle of its result. The result gets a promise only if the turn uses
+ * it, so that the failure of a step that nobody waits for is reported as unobserved.
+ *
+ * <p>Its message is a call's message and one more byte, which says whether the last reference is the result's resolver.
+ */
+final class Step implements Handle, InvocationHandler {
+    private final TurnScope scope;
+    private final LiveObject owner;
+    private final RemoteType steps;
+    private final long id;
+    private final long[] promises;
+    private final int needed;
+    private final long deadlineMillis;
+    private @Nullable Value call;
+    private long promise = Names.NONE;
+    private long resolver = Names.NONE;
+
+    Step(TurnScope scope, LiveObject owner, long[] promises, int needed, long deadlineMillis) {
+        RemoteType declared = owner.type().steps();
+        if (declared == null) {
+            throw ValueException.unsupported(owner.type().type().getSimpleName()
+                    + " has no steps: list them in an interface S, implement it, and extend Durable<S>");
+        }
+        this.scope = scope;
+        this.owner = owner;
+        this.steps = declared;
+        this.id = scope.delivery().fresh(Names.Kind.RECORD);
+        this.promises = promises;
+        this.needed = needed;
+        this.deadlineMillis = deadlineMillis;
+    }
+
+    /** The resolver of a delivered step's result, or {@link Names#NONE}. */
+    static long resolverOf(Value message) {
+        long[] names = message.references();
+        return message.bytes()[message.bytes().length - 1] == 1 ? names[names.length - 1] : Names.NONE;
+    }
+
+    long id() {
+        return id;
+    }
+
+    /** The object on which the program names the step. */
+    Object recorder() {
+        return steps.proxy(this);
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, @Nullable Object @Nullable [] arguments) {
+        if (call != null || method.getDeclaringClass() == Object.class) {
+            throw new IllegalStateException("each wait takes exactly one step, as in after(promise).step(arguments)");
+        }
+        RemoteMethod step = steps.method(method);
+        call = Values.message(step.name(), arguments == null ? List.of() : Arrays.asList(arguments), scope);
+        return step.hasResult() ? step.result(this) : null;
+    }
+
+    @Override
+    public long name() {
+        if (promise == Names.NONE) {
+            promise = scope.delivery().fresh(Names.Kind.PROMISE);
+            resolver = scope.delivery().fresh(Names.Kind.RESOLVER);
+            scope.add(new Act.MakePromise(promise, resolver), 0);
+        }
+        return promise;
+    }
+
+    @Override
+    public Scope scope() {
+        return scope;
+    }
+
+    boolean isResultUsed() {
+        return promise != Names.NONE;
+    }
+
+    /** Takes over the result of the step that returned this one, so that a loop of steps runs in constant space. */
+    void inherit(long earlierResolver) {
+        resolver = earlierResolver;
+    }
+
+    void save() {
+        if (call == null) {
+            throw new IllegalStateException("a wait names no step: write after(promise).step(arguments)");
+        }
+        byte[] bytes = Arrays.copyOf(call.bytes(), call.bytes().length + 1);
+        long[] names = call.references();
+        if (resolver != Names.NONE) {
+            bytes[bytes.length - 1] = 1;
+            names = Arrays.copyOf(names, names.length + 1);
+            names[names.length - 1] = resolver;
+        }
+        Value message = new Value(bytes, names);
+        scope.add(new Act.Await(id, owner.name(), message, promises, needed, deadlineMillis), message.sizeBytes());
+    }
+}

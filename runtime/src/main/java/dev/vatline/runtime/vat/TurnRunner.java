@@ -1,0 +1,217 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Directory;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
+import dev.vatline.api.spi.CurrentTurn;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.RemoteMethod;
+import dev.vatline.runtime.value.RemoteType;
+import dev.vatline.runtime.value.ValueException;
+import dev.vatline.runtime.value.ValueReader;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one delivery on one version of a program: loads the object, calls it, and saves what it did. */
+public final class TurnRunner {
+    /** The method in the message that makes a vat's first object. */
+    public static final String CONSTRUCTOR = "<init>";
+
+    /** How far the turn got. */
+    public enum Progress {
+        /** This version cannot read the object, its row or its saved step. Another might. */
+        STATE_UNREADABLE,
+        /** This version has no method that takes this call. */
+        CALL_UNREADABLE,
+        STARTED
+    }
+
+    private static final ClassValue<List<RemoteMethod>> CONSTRUCTORS = new ClassValue<>() {
+        @Override
+        protected List<RemoteMethod> computeValue(Class<?> type) {
+            Constructor<?>[] all = type.getDeclaredConstructors();
+            return Arrays.stream(all)
+                    .filter(constructor -> all.length == 1 || !Modifier.isPrivate(constructor.getModifiers()))
+                    .sorted(Comparator.comparing(Constructor::toString))
+                    .map(RemoteMethod::of)
+                    .toList();
+        }
+    };
+
+    private final TurnScope scope;
+    private final Delivery delivery;
+    private final Code code;
+    private final long resolver;
+    private Progress progress = Progress.STATE_UNREADABLE;
+
+    public TurnRunner(TurnScope scope, Code code) {
+        this.scope = scope;
+        this.delivery = scope.delivery();
+        this.code = code;
+        this.resolver = delivery.isContinuation() ? Step.resolverOf(delivery.message()) : Names.NONE;
+    }
+
+    /** Runs a vat's object. */
+    public Turn run(Function<TurnScope, Directory> directories) {
+        return guarded(directories, () -> {
+            Value state = Objects.requireNonNull(delivery.state());
+            LiveObject object = SavedState.read(state, delivery.object(), code, scope);
+            return deliver(object, state);
+        });
+    }
+
+    /** Runs a host, which has no saved fields. {@code prepare} gives it what it needs for the turn. */
+    public <H> Turn runHost(Class<H> type, Consumer<H> prepare, Function<TurnScope, Directory> directories) {
+        return guarded(directories, () -> {
+            LiveObject object = new LiveObject(delivery.object(), ObjectType.of(type), null);
+            object.restore(scope);
+            prepare.accept(type.cast(object.instance()));
+            return deliver(object, SavedState.write(object, scope));
+        });
+    }
+
+    public Progress progress() {
+        return progress;
+    }
+
+    private Turn guarded(Function<TurnScope, Directory> directories, Supplier<Turn> body) {
+        CurrentTurn.set(new TurnServices(scope, directories));
+        try {
+            return body.get();
+        } catch (Throwable error) {
+            Outcome.Failure failure = describe(error);
+            if (scope.hasMetUnreadableRow()) {
+                progress = Progress.STATE_UNREADABLE;
+            }
+            // A step's result is a promise like any other, which only an act can reject.
+            return resolver == Names.NONE
+                    ? Turn.failed(failure)
+                    : new Turn(List.of(new Act.Resolve(resolver, failure.asRan())), Outcome.Data.NOTHING);
+        } finally {
+            CurrentTurn.set(null);
+        }
+    }
+
+    private Turn deliver(LiveObject object, Value state) {
+        scope.begin(object);
+        RemoteType.Call call = read(object);
+        progress = Progress.STARTED;
+        scope.running(call.method().label());
+        Object result = call.method().invoke(object.isBorn() ? object.instance() : null, call.arguments());
+        Outcome outcome = Outcome.Data.NOTHING;
+        if (delivery.isContinuation()) {
+            finishStep(result, state);
+        } else {
+            outcome = Outcomes.of(result, scope);
+            scope.saveObjects(state);
+        }
+        code.checkBudget();
+        return new Turn(scope.finish(), resolver == Names.NONE && delivery.isContinuation() ? left(result) : outcome);
+    }
+
+    private void finishStep(@Nullable Object result, Value state) {
+        Step next = References.handleOf(result) instanceof Step step ? step : null;
+        if (next == null && resolver != Names.NONE) {
+            scope.resolve(scope.handle(resolver), Outcomes.of(result, scope));
+        }
+        // Saving a field can be the first use of the next step's result, so that is decided afterwards.
+        scope.saveObjects(state);
+        if (next != null && resolver != Names.NONE) {
+            if (next.isResultUsed()) {
+                scope.resolve(scope.handle(resolver), new Outcome.Reference(next.name()));
+            } else {
+                next.inherit(resolver);
+            }
+        }
+    }
+
+    /** The outcome of a step that nobody waits for. If it is a promise, the kernel can report its failure. */
+    private static Outcome left(@Nullable Object result) {
+        Handle handle = result instanceof Remote ? References.handleOf(result) : null;
+        return handle == null || handle instanceof Step ? Outcome.Data.NOTHING : new Outcome.Reference(handle.name());
+    }
+
+    private RemoteType.Call read(LiveObject object) {
+        if (!object.isBorn()) {
+            return readConstruction(object);
+        }
+        if (delivery.isContinuation()) {
+            if (RemoteType.implementedBy(object.type().type()).size() == 1 || object.chosenInterface() != null) {
+                object.exported();
+            }
+            RemoteType steps = object.type().steps();
+            if (steps == null) {
+                throw ValueException.unsupported(object.type().savedName() + " no longer has steps");
+            }
+            return steps.read(delivery.message(), scope);
+        }
+        RemoteType exported = object.exported();
+        progress = Progress.CALL_UNREADABLE;
+        return exported.read(delivery.message(), scope);
+    }
+
+    /** Finds the first constructor that can read the arguments. */
+    private RemoteType.Call readConstruction(LiveObject object) {
+        object.exportAtBirth();
+        progress = Progress.CALL_UNREADABLE;
+        StringJoiner problems = new StringJoiner("; ");
+        for (RemoteMethod constructor : CONSTRUCTORS.get(object.type().type())) {
+            try {
+                return ValueReader.read(delivery.message(), scope, in -> {
+                    in.startList();
+                    if (!in.nextText().equals(CONSTRUCTOR)) {
+                        throw ValueException.wrongType("the vat has not been constructed");
+                    }
+                    return new RemoteType.Call(constructor, constructor.readArguments(in));
+                });
+            } catch (ValueException error) {
+                problems.add(error.getMessage());
+            }
+        }
+        throw ValueException.wrongType(problems.toString());
+    }
+
+    /** An exception's own methods are the program's code, and can fail in their turn. */
+    private Outcome.Failure describe(Throwable error) {
+        Outcome.Failure failure;
+        try {
+            code.checkBudget();
+            failure = Outcomes.threw(error, scope.origin() + line(error));
+        } catch (Throwable worse) {
+            boolean trusted = worse.getClass().getClassLoader() == null
+                    || Objects.equals(worse.getClass().getClassLoader(), TurnRunner.class.getClassLoader());
+            failure = Outcomes.threw(trusted ? worse : new Refusal("its exception could not be read"), scope.origin());
+        }
+        return progress == Progress.STARTED ? failure : failure.asNotRun();
+    }
+
+    /** The program's innermost line in an exception's stack trace, if it has one. */
+    private static String line(Throwable error) {
+        for (StackTraceElement frame : error.getStackTrace()) {
+            String name = frame.getClassName();
+            if (frame.getModuleName() == null
+                    && !name.startsWith("dev.vatline.runtime.v")
+                    && !name.startsWith("dev.vatline.api.")) {
+                return " (" + frame.getFileName() + ":" + frame.getLineNumber() + ")";
+            }
+        }
+        return "";
+    }
+}

@@ -1,0 +1,225 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Durable;
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.ValueException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One turn's objects and acts. Nothing here outlives the turn, so a turn that fails leaves no trace. */
+public final class TurnScope implements Scope {
+    private record Held(long name, TurnScope scope) implements Handle {}
+
+    private final Delivery delivery;
+    private final List<Act> acts = new ArrayList<>(4);
+    private long actBytes;
+    private @Nullable LiveObject own;
+    private final List<LiveObject> made = new ArrayList<>();
+    private @Nullable IdentityHashMap<Durable<?>, LiveObject> madeByInstance;
+    private final List<RowTable<?, ?>> changedTables = new ArrayList<>();
+    private final List<Step> steps = new ArrayList<>();
+    private String method = "";
+    private boolean metUnreadableRow;
+
+    public TurnScope(Delivery delivery) {
+        this.delivery = delivery;
+    }
+
+    public Delivery delivery() {
+        return delivery;
+    }
+
+    /** Adds an act that sends or saves this many bytes. */
+    public void add(Act act, int sizeBytes) {
+        if (acts.size() >= Limits.TURN_ACTS || actBytes + sizeBytes > Limits.TURN_BYTES) {
+            throw new ValueException(
+                    ValueException.Kind.TOO_LARGE,
+                    "a turn can send and save at most " + Limits.TURN_ACTS + " things and " + (Limits.TURN_BYTES >> 20)
+                            + " MiB: do the rest in a later step");
+        }
+        actBytes += sizeBytes;
+        acts.add(act);
+    }
+
+    @Override
+    public Handle handle(long name) {
+        return new Held(name, this);
+    }
+
+    @Override
+    public long mention(Handle handle) {
+        if (!equals(handle.scope())) {
+            throw new IllegalArgumentException("a reference was kept outside saved state, and is from another turn");
+        }
+        return handle.name();
+    }
+
+    @Override
+    public Handle call(Handle target, Value message) {
+        long name = target.name();
+        long result = delivery.fresh(Names.Kind.PROMISE);
+        add(new Act.Send(name, message, result), message.sizeBytes());
+        return handle(result);
+    }
+
+    @Override
+    public void tell(Handle target, Value message) {
+        add(new Act.Send(target.name(), message, Names.NONE), message.sizeBytes());
+    }
+
+    @Override
+    public @Nullable Outcome outcome(Handle promise) {
+        return delivery.outcome(promise.name());
+    }
+
+    @Override
+    public void resolve(Handle resolver, Outcome outcome) {
+        add(new Act.Resolve(resolver.name(), outcome), outcome.sizeBytes());
+    }
+
+    @Override
+    public Handle broken(Outcome.Failure failure) {
+        Act.MakePromise promise = makePromise();
+        resolve(handle(promise.resolver()), failure);
+        return handle(promise.promise());
+    }
+
+    @Override
+    public Handle export(Remote object) {
+        LiveObject live = live(durable(object));
+        live.exported();
+        return handle(live.name());
+    }
+
+    @Override
+    public boolean isExportedAs(Object object, long name) {
+        LiveObject live = object instanceof Durable<?> durable ? find(durable) : null;
+        return live != null && live.name() == name;
+    }
+
+    @Override
+    public String origin() {
+        if (Names.isHost(delivery.object())) {
+            return "the directory, on kernel " + Names.maker(delivery.object());
+        }
+        return "vat " + delivery.vatName() + (method.isEmpty() ? "" : ", " + method);
+    }
+
+    static Durable<?> durable(Remote object) {
+        if (object instanceof Durable<?> durable) {
+            return durable;
+        }
+        throw ValueException.unsupported(object.getClass().getName() + " must extend Durable to live in a vat");
+    }
+
+    Act.MakePromise makePromise() {
+        var act = new Act.MakePromise(delivery.fresh(Names.Kind.PROMISE), delivery.fresh(Names.Kind.RESOLVER));
+        add(act, 0);
+        return act;
+    }
+
+    void begin(LiveObject object) {
+        own = object;
+    }
+
+    void running(String label) {
+        method = label;
+    }
+
+    /** A vat's first object takes its name as soon as it exists, since its constructor can already use it. */
+    void constructing(Durable<?> object) {
+        if (own != null && !own.isBorn() && own.type().type() == object.getClass()) {
+            own.bind(object);
+        }
+    }
+
+    /** The turn's record of an object, which is made in the kernel if it is new. */
+    LiveObject live(Durable<?> object) {
+        LiveObject live = find(object);
+        if (live == null) {
+            live = new LiveObject(delivery.fresh(Names.Kind.OBJECT), ObjectType.of(object.getClass()), null);
+            live.bind(object);
+            add(new Act.MakeObject(live.name()), 0);
+            made.add(live);
+            if (madeByInstance == null) {
+                madeByInstance = new IdentityHashMap<>();
+            }
+            madeByInstance.put(object, live);
+        }
+        return live;
+    }
+
+    /** Whether the delivery's rows are this object's. */
+    boolean isSaved(Durable<?> object) {
+        return own != null && own.is(object);
+    }
+
+    void changed(RowTable<?, ?> table, Durable<?> owner) {
+        live(owner);
+        changedTables.add(table);
+    }
+
+    void metUnreadableRow() {
+        metUnreadableRow = true;
+    }
+
+    boolean hasMetUnreadableRow() {
+        return metUnreadableRow;
+    }
+
+    void addStep(Step step) {
+        steps.add(step);
+    }
+
+    /** Saves the turn's object, and those that it made. Saving one can bring in more. */
+    void saveObjects(Value stateBefore) {
+        LiveObject object = Objects.requireNonNull(own);
+        Value state = SavedState.write(object, this);
+        if (!state.equals(stateBefore)) {
+            add(new Act.Save(object.name(), state), state.sizeBytes());
+        }
+        for (int i = 0; i < made.size(); i++) {
+            Value first = SavedState.write(made.get(i), this);
+            add(new Act.Save(made.get(i).name(), first), first.sizeBytes());
+        }
+    }
+
+    /** Saves rows and steps, and returns all the acts. A step that the turn also cancelled is never saved. */
+    List<Act> finish() {
+        changedTables.forEach(RowTable::save);
+        if (!steps.isEmpty()) {
+            Set<Long> cancelled = new HashSet<>();
+            for (Act act : acts) {
+                if (act instanceof Act.Cancel(long id)) {
+                    cancelled.add(id);
+                }
+            }
+            for (Step step : steps) {
+                if (!cancelled.contains(step.id())) {
+                    step.save();
+                }
+            }
+        }
+        return acts;
+    }
+
+    private @Nullable LiveObject find(Durable<?> object) {
+        if (isSaved(object)) {
+            return own;
+        }
+        return madeByInstance == null ? null : madeByInstance.get(object);
+    }
+}

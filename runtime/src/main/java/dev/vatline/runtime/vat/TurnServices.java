@@ -1,0 +1,141 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Directory;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.api.Timer;
+import dev.vatline.api.spi.CurrentTurn;
+import dev.vatline.api.spi.Ready;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Scalar;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link Durable}'s methods do. */
+final class TurnServices extends CurrentTurn {
+    private static final Instant END_OF_TIME = Instant.ofEpochMilli(Act.Await.NEVER - 1);
+
+    private final TurnScope scope;
+    private final Delivery delivery;
+    private final Function<TurnScope, Directory> directories;
+
+    TurnServices(TurnScope scope, Function<TurnScope, Directory> directories) {
+        this.scope = scope;
+        this.delivery = scope.delivery();
+        this.directories = directories;
+    }
+
+    @Override
+    public void constructing(Durable<?> object) {
+        scope.constructing(object);
+    }
+
+    @Override
+    public Instant now() {
+        return Instant.ofEpochMilli(delivery.timeMillis());
+    }
+
+    @Override
+    public long uniqueId() {
+        return delivery.fresh(Names.Kind.RECORD);
+    }
+
+    @Override
+    public String vatName() {
+        return delivery.vatName();
+    }
+
+    @Override
+    public <T extends @Nullable Object> Deferred<T> newPromise() {
+        Act.MakePromise made = scope.makePromise();
+        return new Deferred<T>(
+                References.<T>promise(scope.handle(made.promise()), Scalar.ANY),
+                References.<T>resolver(scope.handle(made.resolver())));
+    }
+
+    @Override
+    public Directory directory() {
+        return directories.apply(scope);
+    }
+
+    @Override
+    public <K, V> Table<K, V> table(Durable<?> owner) {
+        return new RowTable<>(scope, owner, null);
+    }
+
+    @Override
+    public <T extends Remote> T export(Class<T> type, T object) {
+        LiveObject live = scope.live(TurnScope.durable(object));
+        T reference = References.proxy(scope.handle(live.name()), type);
+        live.exportAs(type);
+        return reference;
+    }
+
+    @Override
+    public long nameOf(Durable<?> object) {
+        return scope.live(object).name();
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <S> S await(
+            Durable<S> owner, Collection<? extends Remote> promises, int needed, @Nullable Instant deadline) {
+        if (needed < 0 || (needed > promises.size() && (deadline == null || !promises.isEmpty()))) {
+            throw new IllegalArgumentException("cannot wait for " + needed + " of " + promises.size() + " promises");
+        }
+        return (S) step(owner, promises, needed, deadline).recorder();
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <S> Timer schedule(Durable<S> owner, Instant time, Consumer<S> naming) {
+        Step step = step(owner, List.of(), 1, time);
+        naming.accept((S) step.recorder());
+        return new Timer(step.id());
+    }
+
+    @Override
+    public void cancel(Timer timer) {
+        scope.add(new Act.Cancel(timer.id()), 0);
+    }
+
+    private Step step(Durable<?> owner, Collection<? extends Remote> promises, int needed, @Nullable Instant deadline) {
+        long[] names = new long[promises.size()];
+        int named = 0;
+        for (Remote promise : promises) {
+            Remote awaited = promise instanceof Ready.Fulfilled<?>(Remote reference) ? reference : promise;
+            Handle handle = References.handleOf(Objects.requireNonNull(awaited, "cannot wait for null"));
+            if (handle != null) {
+                names[named++] = scope.mention(handle);
+            }
+        }
+        // What has no name is a local object, or a promise that was made settled.
+        int stillNeeded = Math.max(0, needed - (names.length - named));
+        Step step = new Step(scope, scope.live(owner), Arrays.copyOf(names, named), stillNeeded, millis(deadline));
+        scope.addStep(step);
+        return step;
+    }
+
+    /** Rounded up, so that a step never runs early. */
+    private long millis(@Nullable Instant deadline) {
+        if (deadline == null || deadline.isAfter(END_OF_TIME)) {
+            return Act.Await.NEVER;
+        }
+        return deadline.isBefore(now())
+                ? delivery.timeMillis()
+                : deadline.plusNanos(TimeUnit.MILLISECONDS.toNanos(1) - 1).toEpochMilli();
+    }
+}
