@@ -1,0 +1,254 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns drafts into numbered requests, and their aliases into the kernel's names. The loop owns it. */
+final class Binder {
+    private static final Logger LOG = LoggerFactory.getLogger(Binder.class);
+
+    /** About what an act with no value takes in a packet. */
+    static final int SMALL_ACT_BYTES = 16;
+
+    private final Holdings holdings;
+    private final Exports exports;
+    private final Leases leases;
+    private final Outbox outbox;
+    private final Intake intake;
+
+    /** The handles of the current draft that the kernel does not have. */
+    private final Set<Held> missing = new LinkedHashSet<>();
+
+    private int unansweredProbes;
+
+    Binder(Holdings holdings, Exports exports, Leases leases, Outbox outbox, Intake intake) {
+        this.holdings = holdings;
+        this.exports = exports;
+        this.leases = leases;
+        this.outbox = outbox;
+        this.intake = intake;
+    }
+
+    /** Returns false if the draft, and so everything after it, must wait for word from the kernel. */
+    boolean bind(Draft draft) {
+        if (unansweredProbes > 0) {
+            return false;
+        }
+        boolean usable = survey(draft);
+        boolean bound = !usable || bindUsable(draft);
+        if (!usable) {
+            refuse(draft, Failures.USES_RELEASED);
+            intake.finished(draft.sizeBytes());
+        }
+        missing.clear();
+        return bound;
+    }
+
+    /** Finds the missing handles, and returns false if one has been given up. */
+    private boolean survey(Draft draft) {
+        boolean usable = true;
+        for (Draft.Step step : draft.steps) {
+            if (step instanceof Draft.Call call) {
+                usable &= survey(targetOf(call));
+            } else if (step instanceof Draft.Resolve resolve) {
+                usable &= survey(resolve.resolver());
+            }
+            for (Held held : step.mentions()) {
+                usable &= survey(held);
+            }
+        }
+        return usable;
+    }
+
+    private boolean survey(Held held) {
+        boolean madeByThisDraft = held.export == null && (held.outcome() == null || held.isUnkept());
+        if (held.isBound() || madeByThisDraft) {
+            return !held.claim.givenUp;
+        }
+        missing.add(held);
+        return !held.claim.givenUp && held.inside.stream().allMatch(Held::isBound);
+    }
+
+    private boolean bindUsable(Draft draft) {
+        if (!missing.isEmpty() && probe()) {
+            return false;
+        }
+        Draft.Step first = draft.steps.getFirst();
+        if (!leases.has(draft.steps.size() + (first instanceof Draft.MakePromise ? 1 : 0) + 2L * missing.size())) {
+            return false;
+        }
+        for (Held held : missing) {
+            remake(held);
+        }
+        List<Act> acts = new ArrayList<>(draft.steps.size() + 1);
+        for (Draft.Step step : draft.steps) {
+            translate(step, acts);
+        }
+        long bytes = draft.sizeBytes();
+        if (acts.isEmpty()) {
+            intake.finished(bytes);
+            return true;
+        }
+        Draft.Once once = draft.once;
+        outbox.add(
+                acts,
+                once == null ? null : new FromClient.Once(once.key(), once.result().claim.kernelName),
+                draft.trace,
+                bytes,
+                new Outbox.Fate() {
+                    @Override
+                    public void refused(Outcome.Failure failure) {
+                        refuse(draft, failure);
+                    }
+
+                    @Override
+                    public void finished() {
+                        intake.finished(bytes);
+                    }
+                });
+        return true;
+    }
+
+    /**
+     * Asks to hold again each object that the client let go of while others may still refer to it, so that it keeps its
+     * identity. If it has been collected meanwhile, only this request is refused. Returns whether it asked.
+     */
+    private boolean probe() {
+        for (Held held : missing) {
+            if (held.export != null && held.export.kernelName != Names.NONE) {
+                long name = held.export.kernelName;
+                holdings.bind(held, name, 1, outbox.next());
+                unansweredProbes++;
+                outbox.add(List.of(new Act.Keep(name)), null, null, SMALL_ACT_BYTES, _ -> {
+                    holdings.unbind(held);
+                    exports.forget(name);
+                });
+                outbox.whenSaved(_ -> unansweredProbes--);
+            }
+        }
+        return unansweredProbes > 0;
+    }
+
+    /**
+     * Gives the kernel an object that it does not have, or a settled promise that only the client remembers. This is a
+     * request of its own, because the acts of an idempotent request may be skipped.
+     */
+    private void remake(Held held) {
+        long name = leases.fresh(Names.kind(held.name()));
+        holdings.bind(held, name, 1, outbox.next());
+        held.shared = true;
+        List<Act> acts;
+        long bytes = 3 * SMALL_ACT_BYTES;
+        if (held.export != null) {
+            exports.name(held.export, name);
+            acts = List.of(new Act.MakeObject(name), new Act.Keep(name));
+        } else {
+            long resolver = leases.fresh(Names.Kind.RESOLVER);
+            Outcome outcome = rename(Objects.requireNonNull(held.outcome()), held.inside);
+            bytes += outcome.sizeBytes();
+            acts = List.of(new Act.MakePromise(name, resolver), new Act.Keep(name), new Act.Resolve(resolver, outcome));
+        }
+        outbox.add(acts, null, null, bytes, _ -> {
+            holdings.unbind(held);
+            exports.forget(name);
+        });
+    }
+
+    private void translate(Draft.Step step, List<Act> acts) {
+        switch (step) {
+            case Draft.Call call -> {
+                Held result = call.result();
+                long name = result == null ? Names.NONE : leases.fresh(Names.Kind.PROMISE);
+                acts.add(new Act.Send(targetOf(call).claim.kernelName, rename(call.message(), call.mentions()), name));
+                if (result != null && !result.isUnkept()) {
+                    keep(result, name, acts);
+                } else if (result != null) {
+                    result.claim.kernelName = name; // Not kept: only the rest of this request can mention it.
+                }
+            }
+            case Draft.Resolve resolve ->
+                acts.add(new Act.Resolve(
+                        resolve.resolver().claim.kernelName, rename(resolve.outcome(), resolve.mentions())));
+            case Draft.Answer answer ->
+                acts.add(new Act.Answer(answer.call(), rename(answer.outcome(), answer.mentions())));
+            case Draft.MakePromise(Held promise, Held resolver) -> {
+                var make = new Act.MakePromise(leases.fresh(Names.Kind.PROMISE), leases.fresh(Names.Kind.RESOLVER));
+                acts.add(make);
+                keep(promise, make.promise(), acts);
+                keep(resolver, make.resolver(), acts);
+            }
+            case Draft.Offer offer -> {
+                if (offer.label() != null) {
+                    acts.add(new Act.Publish(offer.label(), offer.object().claim.kernelName));
+                }
+            }
+        }
+    }
+
+    private void keep(Held held, long name, List<Act> acts) {
+        holdings.bind(held, name, 1, outbox.next());
+        acts.add(new Act.Keep(name));
+    }
+
+    /** A call on a result that has left the kernel goes to the object that it resolved to. */
+    private static Held targetOf(Draft.Call call) {
+        Held target = call.target();
+        return !target.isBound() && !target.claim.givenUp && target.outcome() instanceof Outcome.Reference
+                ? target.inside.getFirst()
+                : target;
+    }
+
+    private static Outcome rename(Outcome outcome, List<Held> mentions) {
+        return switch (outcome) {
+            case Outcome.Data(Value value) -> new Outcome.Data(rename(value, mentions));
+            case Outcome.Reference _ -> new Outcome.Reference(share(mentions.getFirst()));
+            case Outcome.Failure _ -> outcome;
+        };
+    }
+
+    private static Value rename(Value value, List<Held> mentions) {
+        return mentions.isEmpty()
+                ? value
+                : new Value(
+                        value.bytes(),
+                        mentions.stream().mapToLong(Binder::share).toArray());
+    }
+
+    private static long share(Held held) {
+        held.shared = true;
+        return held.claim.kernelName;
+    }
+
+    private void refuse(Draft draft, Outcome.Failure failure) {
+        if (draft.caller.refusal == null) {
+            draft.caller.refusal = failure;
+        }
+        boolean observed = false;
+        for (Draft.Step step : draft.steps) {
+            if (step instanceof Draft.Call call && call.result() != null) {
+                holdings.unbind(call.result());
+                observed = true;
+            } else if (step instanceof Draft.MakePromise(Held promise, Held resolver)) {
+                holdings.unbind(promise);
+                holdings.unbind(resolver);
+            } else if (step instanceof Draft.Answer answer && !(answer.outcome() instanceof Outcome.Failure)) {
+                // The method did run, and its caller must not wait for ever.
+                intake.submit(new Draft(new Caller()).add(new Draft.Answer(answer.call(), failure.asRan(), List.of())));
+            }
+        }
+        draft.breakResults(failure);
+        if (!observed) {
+            LOG.warn("A request was refused: {}: {}", failure.type(), failure.message());
+        }
+    }
+}

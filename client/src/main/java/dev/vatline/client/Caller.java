@@ -1,0 +1,52 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Trace;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What one thread of the program is in the middle of. */
+final class Caller {
+    /** The request that its calls are being gathered into. */
+    @Nullable
+    Draft block;
+
+    @Nullable
+    Trace trace;
+
+    /** The call that it is handling on an exported object. */
+    @Nullable
+    Long call;
+
+    /** The first of its requests to be refused since it last asked whether they were saved. The loop owns this. */
+    Outcome.@Nullable Failure refusal;
+
+    private Map<Long, Held> mentioned = new HashMap<>();
+
+    /** Keeps a handle reachable until the value that is being written is in a request. */
+    void mention(Held held) {
+        mentioned.put(held.name(), held);
+    }
+
+    @Nullable
+    Held mentioned(long name) {
+        return mentioned.get(name);
+    }
+
+    /** The handles for the references of the value that was just written. */
+    List<Held> takeMentions(long[] references) {
+        if (mentioned.isEmpty()) {
+            return List.of();
+        }
+        List<Held> handles = new ArrayList<>(references.length);
+        for (long name : references) {
+            handles.add(Objects.requireNonNull(mentioned.get(name), "a value names a handle that it did not mention"));
+        }
+        mentioned = new HashMap<>();
+        return handles;
+    }
+}

@@ -1,0 +1,274 @@
+package dev.vatline.client;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Directory;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.runtime.host.HostDirectory;
+import dev.vatline.runtime.value.Outcomes;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A vat outside the cluster. Calls on its references return at once, and their results can be called and passed before
+ * they exist:
+ *
+ * {@snippet :
+ * try (Client client = Client.connect(options)) {
+ *     Bank bank = client.lookup("oslo", Bank.class);
+ *     Account ann = bank.open("ann"), bob = bank.open("bob"); // nothing has waited yet
+ *     ann.deposit(500);
+ *     long left = client.await(ann.pay(bob, 200));
+ * }
+ * }
+ *
+ * <p>Any thread can use a client and its references. When a node fails, the client finds the next leader by itself, and
+ * no call is lost, repeated or reordered. When too much is waiting to be saved, a call blocks until there is room.
+ */
+public final class Client implements Directory, AutoCloseable {
+    private final Session session;
+    private final Lifecycle lifecycle;
+    private final Waits waits;
+    private final Blocks blocks;
+    private final Offers offers;
+    private final Directory directory;
+
+    private Client(ClientOptions options, Environment environment) {
+        session = new Session(options, environment);
+        lifecycle = new Lifecycle(options, environment, session);
+        waits = new Waits(session, environment);
+        blocks = new Blocks(session.scope);
+        offers = new Offers(session, waits);
+        directory = new HostDirectory(session.scope, 0, "");
+        lifecycle.start();
+    }
+
+    /**
+     * Connects over TLS, and waits until the session has started.
+     *
+     * @throws Failure if the cluster refuses the client, or does not answer within its {@linkplain
+     *     ClientOptions#patience patience}
+     */
+    public static Client connect(ClientOptions options) {
+        Client client = new Client(options, RealThreads.environment(options));
+        client.lifecycle.limitStart();
+        try {
+            client.waits.block(client.session.ready);
+        } catch (Failure failure) {
+            client.abort();
+            throw failure;
+        }
+        return client;
+    }
+
+    /**
+     * A client with no threads of its own, whose every step can be reproduced. It can be used at once, while it
+     * connects. Callbacks and exported objects run on the loop, and only {@link #release} and {@link #close} release
+     * references.
+     */
+    public static Client open(ClientOptions options, Loop loop, Dialer dialer, RandomGenerator random, Waiter waiter) {
+        return new Client(options, new Environment(loop, dialer, random, new LoopThreads(loop, waiter)));
+    }
+
+    @Override
+    public <T extends Remote> T lookup(String name, Class<T> type) {
+        return directory.lookup(name, type);
+    }
+
+    @Override
+    public <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint) {
+        return directory.create(name, type, blueprint);
+    }
+
+    @Override
+    public <T extends Remote> T getOrCreate(String name, Class<T> type, Blueprint blueprint) {
+        return directory.getOrCreate(name, type, blueprint);
+    }
+
+    @Override
+    public Promise<List<Entry>> list(String prefix, String after, int limit) {
+        return directory.list(prefix, after, limit);
+    }
+
+    @Override
+    public Promise<Void> end(String name) {
+        return directory.end(name);
+    }
+
+    /**
+     * Waits for a promise's value.
+     *
+     * @throws Failure if the promise fails
+     */
+    public <T extends @Nullable Object> T await(Promise<T> promise) {
+        return waits.await(promise, null);
+    }
+
+    /** Waits for the object that a reference stands for. Calling it needs no such wait. */
+    public <R extends Remote> R await(R reference) {
+        return waits.await(Promise.of(reference), null);
+    }
+
+    /** Gives up with a {@link Failure} of type {@code Timeout}. That cancels nothing: the promise can be awaited again. */
+    public <T extends @Nullable Object> T await(Promise<T> promise, Duration timeout) {
+        return waits.await(promise, timeout);
+    }
+
+    /** As {@link #await(Promise, Duration)}, for a reference. */
+    public <R extends Remote> R await(R reference, Duration timeout) {
+        return waits.await(Promise.of(reference), timeout);
+    }
+
+    /**
+     * A promise as a future. Futures complete on one thread, in the order in which their promises settled. A slow
+     * callback delays later callbacks, and nothing else.
+     */
+    public <T extends @Nullable Object> CompletableFuture<T> future(Promise<T> promise) {
+        return waits.future(promise);
+    }
+
+    /** As {@link #future(Promise)}, for a reference. */
+    public <R extends Remote> CompletableFuture<R> future(R reference) {
+        return waits.future(Promise.of(reference));
+    }
+
+    /**
+     * Completes when everything sent so far is saved, and so will run whatever happens to this process. It fails if the
+     * session ends first, or if a request that this thread made since it last asked was refused.
+     */
+    public CompletableFuture<Void> saved() {
+        CompletableFuture<Void> saved = waits.whenSaved();
+        return waits.forProgram(saved, saved::join);
+    }
+
+    /** Waits for {@link #saved}. */
+    public void awaitSaved() {
+        waits.block(waits.whenSaved());
+    }
+
+    /**
+     * Sends the calls that a block makes as one request: all are saved, or none. Only the result that the block returns
+     * is kept (or the results, if it returns a collection). The others still carry their calls, and their failures, but
+     * cannot be used after the block. That makes them cheap: {@code together(() -> bank.via("a").via("b").audit())}
+     * travels as one frame. If the block throws, nothing is sent.
+     */
+    public <T extends @Nullable Object> T together(Supplier<T> block) {
+        return blocks.run(null, block);
+    }
+
+    /**
+     * As {@link #together}, unless the session has already seen the key. Then the calls are skipped, and the result is
+     * that of the first request. In a {@linkplain ClientOptions#named lasting session} this makes it safe for a restarted
+     * process to send again whatever it is not sure of.
+     */
+    public <R extends Remote> R once(String key, Supplier<R> block) {
+        ClientOptions.checkKey("an idempotency key", key);
+        return blocks.run(key, block);
+    }
+
+    /** Makes the block's calls, and all that they cause, part of the trace that a W3C {@code traceparent} names. */
+    public <T extends @Nullable Object> T traced(String traceparent, Supplier<T> block) {
+        Caller caller = session.scope.caller();
+        Trace outer = caller.trace;
+        caller.trace = TraceParent.parse(traceparent);
+        try {
+            return block.get();
+        } finally {
+            caller.trace = outer;
+        }
+    }
+
+    /**
+     * A reference to an object in this process. An object with one remote interface can also just be passed. All calls
+     * on a client's objects run on one thread, in order. The references break when this client ends.
+     */
+    public <R extends Remote> R export(Class<R> type, R object) {
+        return offers.export(type, object);
+    }
+
+    /**
+     * Exports an object under a label. In a {@linkplain ClientOptions#named lasting session} its references outlive this
+     * process: calls wait in the cluster until the next process publishes an object under the label. That one gets every
+     * unanswered call again, in order and with the same {@link #callId}.
+     */
+    public <R extends Remote> R publish(String label, Class<R> type, R object) {
+        ClientOptions.checkKey("a label", label);
+        return offers.publish(label, type, object);
+    }
+
+    /** In an exported method, the id of its call. It is unique in the cluster, and the same on every delivery. */
+    public long callId() {
+        Long call = session.scope.caller().call;
+        if (call == null) {
+            throw new IllegalStateException("this thread is not running a method of one of this client's objects");
+        }
+        return call;
+    }
+
+    /** A promise that can be passed on now, and decided later. It breaks if this client ends first. */
+    public <T extends @Nullable Object> Deferred<T> newPromise() {
+        return offers.newPromise();
+    }
+
+    /**
+     * A promise that settles as the stage does. When an exported method returns it, the call stays unanswered until
+     * then, and so is delivered again if this process dies.
+     */
+    public <T extends @Nullable Object> Promise<T> promise(CompletionStage<T> stage) {
+        return offers.promise(stage);
+    }
+
+    /**
+     * Lets go of a reference, promise or resolver now, without waiting for the garbage collector. It cannot be used
+     * again, and neither can the references that only its value brought. Calls that were sent still run.
+     */
+    public void release(Object reference) {
+        offers.release(reference);
+    }
+
+    /** The kernel that has this client's session. */
+    public int kernel() {
+        waits.block(session.ready);
+        return session.route.kernel();
+    }
+
+    /** The cluster's nodes and kernels, as this client last heard. */
+    public ClusterMap clusterMap() {
+        waits.block(session.ready);
+        return session.route.map();
+    }
+
+    /**
+     * Completes with the reason when this client is over: it was closed, refused or cut, or its session expired or was
+     * taken over. Its unsettled promises have then failed with their outcome unknown, and later calls do not run.
+     */
+    public CompletableFuture<Failure> ended() {
+        return waits.forProgram(session.ended, () -> Outcomes.toFailure(session.ended.join()));
+    }
+
+    /**
+     * Waits until everything sent is saved, and then releases all that this client holds. It does not wait for results.
+     *
+     * @throws Failure if some sends are not known to be saved within its {@linkplain ClientOptions#patience patience}
+     */
+    @Override
+    public void close() {
+        lifecycle.close(session.scope.caller().call != null);
+    }
+
+    /** Stops without a word to the cluster, as a crash would. The session stays until it expires or is taken over. */
+    public void abort() {
+        lifecycle.abort();
+    }
+}

@@ -1,0 +1,181 @@
+package dev.vatline.client;
+
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.RemoteType;
+import dev.vatline.runtime.value.Scope;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what the program does to its references into work for the loop. Any thread can use it. */
+final class ClientScope implements Scope {
+    final Intake intake;
+    final Holdings holdings;
+    final Exports exports;
+
+    /** The host of the session's kernel, which is the only one that a client calls. */
+    final Held host;
+
+    private final Environment.Threads threads;
+
+    @SuppressWarnings("ThreadLocalUsage") // A thread can be in a block of one client while it calls another.
+    private final ThreadLocal<Caller> callers = ThreadLocal.withInitial(Caller::new);
+
+    ClientScope(Intake intake, Environment.Threads threads, RandomGenerator random) {
+        this.intake = intake;
+        this.threads = threads;
+        holdings = new Holdings(this, threads.collects(), random);
+        exports = new Exports(holdings);
+        host = holdings.make(Names.Kind.OBJECT);
+    }
+
+    Caller caller() {
+        return callers.get();
+    }
+
+    @Override
+    public Handle handle(long name) {
+        Held held = Names.isHost(name) ? host : holdings.find(name);
+        if (held == null) {
+            held = caller().mentioned(name);
+        }
+        if (held == null) {
+            Export own = exports.named(name);
+            held = own == null ? null : own.handle();
+        }
+        if (held == null) {
+            held = holdings.make(name, null);
+            held.released = true;
+            held.settle(Failures.RELEASED_UNSETTLED);
+        }
+        return held;
+    }
+
+    @Override
+    public long mention(Handle handle) {
+        Caller caller = caller();
+        caller.mention(usable(handle, caller));
+        return handle.name();
+    }
+
+    @Override
+    public Handle call(Handle target, Value message) {
+        Held result = holdings.make(Names.Kind.PROMISE);
+        result.shared = false;
+        var _ = send(target, message, result);
+        return result;
+    }
+
+    @Override
+    public void tell(Handle target, Value message) {
+        Outcome.Failure refusal = send(target, message, null);
+        if (refusal != null) {
+            throw Outcomes.toFailure(refusal);
+        }
+    }
+
+    @Override
+    public @Nullable Outcome outcome(Handle promise) {
+        return own(promise).outcome();
+    }
+
+    @Override
+    public void resolve(Handle resolver, Outcome outcome) {
+        Caller caller = caller();
+        var step = new Draft.Resolve(usable(resolver, caller), outcome, caller.takeMentions(outcome.references()));
+        if (caller.block == null) {
+            submit(new Draft(caller).add(step));
+        } else {
+            caller.block.add(step);
+        }
+    }
+
+    @Override
+    public Handle broken(Outcome.Failure failure) {
+        Held promise = holdings.make(Names.Kind.PROMISE);
+        promise.settle(failure);
+        return promise;
+    }
+
+    @Override
+    public Handle export(Remote object) {
+        Export known = exports.find(object);
+        Export.Target target = known == null ? null : known.target;
+        return export(target == null ? new Export.Target(object, RemoteType.exportedBy(object.getClass())) : target);
+    }
+
+    Held export(Export.Target target) {
+        Held held = exports.export(target);
+        // Once the kernel has it, the kernel says when it is garbage, even if the program never passes it.
+        submit(new Draft(caller()).add(new Draft.Offer(held, null)));
+        return held;
+    }
+
+    @Override
+    public boolean isExportedAs(Object object, long name) {
+        Export export = exports.find(object);
+        return export != null && export.name == name;
+    }
+
+    @Override
+    public String origin() {
+        return Failures.ORIGIN;
+    }
+
+    Held own(Handle handle) {
+        if (handle instanceof Held held && equals(held.scope())) {
+            return held;
+        }
+        throw new IllegalArgumentException("this reference belongs to another client, or to a vat");
+    }
+
+    /** Waits until there is room to send. */
+    void pace() {
+        CompletableFuture<Void> room = intake.room();
+        if (room != null && threads.mayPace()) {
+            threads.block(room);
+        }
+    }
+
+    /** Never blocks. If the client takes no more work, this fails the draft's results and returns why. */
+    Outcome.@Nullable Failure submit(Draft draft) {
+        Outcome.Failure closed = intake.submit(draft);
+        if (closed == null) {
+            return null;
+        }
+        draft.breakResults(closed.asNotRun());
+        return closed.asNotRun();
+    }
+
+    private Outcome.@Nullable Failure send(Handle target, Value message, @Nullable Held result) {
+        Caller caller = caller();
+        var step = new Draft.Call(usable(target, caller), message, caller.takeMentions(message.references()), result);
+        if (caller.block == null) {
+            pace();
+            return submit(new Draft(caller).add(step));
+        }
+        if (result != null) {
+            result.block = caller.block;
+        }
+        caller.block.add(step);
+        return null;
+    }
+
+    private Held usable(Handle handle, Caller caller) {
+        Held held = own(handle);
+        Draft block = held.block;
+        if (block != null && block != caller.block) {
+            throw new IllegalStateException("another thread made this result, in a block of calls that has not ended");
+        }
+        if (held.released) {
+            throw new IllegalStateException(
+                    held.isUnkept() ? Failures.NOT_KEPT.message() : "this reference has been released");
+        }
+        return held;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.turn.Outcome;
+import java.lang.ref.Reference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the calls on the client's own objects one at a time, in the order in which they came, and answers them. */
+final class Deliveries {
+    /** With more than this waiting to run, the client stops acknowledging, and the kernel holds the rest. */
+    private static final long BACKLOG_BYTES = 64 << 20;
+
+    private static final int CALL_BYTES = 128;
+
+    private record Call(Event.Deliver event, @Nullable Export export, List<Held> arguments) {
+        long sizeBytes() {
+            return CALL_BYTES + (long) event.sizeBytes();
+        }
+    }
+
+    private final ClientScope scope;
+    private final Executor executor;
+
+    /** Calls on objects of an earlier process, which this one has not published yet. */
+    private final Map<Export, List<Call>> unclaimed = new HashMap<>();
+
+    private long backlogBytes;
+    private boolean stopped;
+    private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
+
+    Deliveries(ClientScope scope, Executor executor) {
+        this.scope = scope;
+        this.executor = executor;
+    }
+
+    synchronized void accept(Event.Deliver event, @Nullable Export export, List<Held> arguments) {
+        if (stopped) {
+            return;
+        }
+        Call call = new Call(event, export, arguments);
+        backlogBytes += call.sizeBytes();
+        if (export != null && (export.target == null || unclaimed.containsKey(export))) {
+            unclaimed.computeIfAbsent(export, _ -> new ArrayList<>()).add(call);
+        } else {
+            executor.execute(() -> run(call));
+        }
+    }
+
+    /** Starts the calls that were waiting for this object to be published. */
+    synchronized void claim(Export export) {
+        List<Call> calls = unclaimed.remove(export);
+        if (calls != null && !stopped) {
+            calls.forEach(call -> executor.execute(() -> run(call)));
+        }
+    }
+
+    synchronized boolean isFull() {
+        return backlogBytes > BACKLOG_BYTES;
+    }
+
+    /** Starts no more calls. The result completes when the one that is running has returned. */
+    synchronized CompletableFuture<Void> stop() {
+        stopped = true;
+        return running;
+    }
+
+    private void run(Call call) {
+        CompletableFuture<Void> returned = new CompletableFuture<>();
+        synchronized (this) {
+            if (stopped) {
+                return;
+            }
+            running = returned;
+            backlogBytes -= call.sizeBytes();
+        }
+        Caller caller = scope.caller();
+        Long outer = caller.call;
+        caller.call = call.event.call();
+        try {
+            Export.Target target = call.export == null ? null : call.export.target;
+            answer(
+                    caller,
+                    call.event.call(),
+                    target == null
+                            ? Failures.notRun("NoSuchObject", "the process that exported this object has ended")
+                            : target.type().dispatch(target.object(), call.event.message(), scope));
+        } finally {
+            caller.call = outer;
+            returned.complete(null);
+            Reference.reachabilityFence(call.arguments);
+        }
+    }
+
+    private void answer(Caller caller, long call, Outcome outcome) {
+        List<Held> mentions = caller.takeMentions(outcome.references());
+        Draft answer = new Draft(caller).add(new Draft.Answer(call, outcome, mentions));
+        CompletableFuture<Void> decided = outcome instanceof Outcome.Reference ? mentions.getFirst().decided : null;
+        if (decided == null) {
+            scope.submit(answer);
+        } else {
+            var _ = decided.thenRun(() -> scope.submit(answer));
+        }
+    }
+}

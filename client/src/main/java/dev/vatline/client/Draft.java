@@ -1,0 +1,92 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.kernel.turn.Value;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request before it has a number and the kernel's names. It keeps the handles that it mentions reachable. */
+final class Draft implements Work {
+    /** What a step costs in memory apart from its value, so that small calls count toward the limit too. */
+    private static final int STEP_BYTES = 128;
+
+    /** One thing that the program did. */
+    sealed interface Step {
+        /** The handles for the references in its value, in their order. */
+        default List<Held> mentions() {
+            return List.of();
+        }
+    }
+
+    record Call(
+            Held target,
+            Value message,
+            List<Held> mentions,
+            @Nullable Held result) implements Step {}
+
+    record Resolve(Held resolver, Outcome outcome, List<Held> mentions) implements Step {}
+
+    record Answer(long call, Outcome outcome, List<Held> mentions) implements Step {}
+
+    record MakePromise(Held promise, Held resolver) implements Step {}
+
+    /** Makes one of the client's objects known to the kernel, under a label if it has one. */
+    record Offer(Held object, @Nullable String label) implements Step {
+        @Override
+        public List<Held> mentions() {
+            return List.of(object);
+        }
+    }
+
+    /** An idempotency key, and the result that it stands for. */
+    record Once(String key, Held result) {}
+
+    final Caller caller;
+    final @Nullable Trace trace;
+    final List<Step> steps = new ArrayList<>(1);
+
+    @Nullable
+    Once once;
+
+    Draft(Caller caller) {
+        this.caller = caller;
+        this.trace = caller.trace;
+    }
+
+    Draft add(Step step) {
+        steps.add(step);
+        return this;
+    }
+
+    long sizeBytes() {
+        long bytes = 0;
+        for (Step step : steps) {
+            bytes += STEP_BYTES
+                    + switch (step) {
+                        case Call call -> call.message.sizeBytes();
+                        case Resolve resolve -> resolve.outcome.sizeBytes();
+                        case Answer answer -> answer.outcome.sizeBytes();
+                        case MakePromise _, Offer _ -> 0;
+                    };
+        }
+        return bytes;
+    }
+
+    /** Fails the promises that it would have made. An earlier request with the same key may well have run. */
+    void breakResults(Outcome.Failure failure) {
+        for (Step step : steps) {
+            if (step instanceof Call call && call.result != null) {
+                call.result.settle(once == null ? failure : perhapsRunEarlier(failure));
+            } else if (step instanceof MakePromise(Held promise, Held resolver)) {
+                promise.settle(failure);
+                resolver.claim.givenUp = true;
+            }
+        }
+    }
+
+    private static Outcome.Failure perhapsRunEarlier(Outcome.Failure failure) {
+        return new Outcome.Failure(Outcome.Certainty.UNKNOWN, failure.type(), failure.message(), failure.origin());
+    }
+}

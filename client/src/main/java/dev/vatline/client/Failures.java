@@ -1,0 +1,26 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Outcome.Certainty;
+
+/** The failures that start in a client. */
+final class Failures {
+    static final String ORIGIN = "client";
+
+    static final Outcome.Failure RELEASED_UNSETTLED = unknown("Released", "the promise was released before it settled");
+    static final Outcome.Failure USES_RELEASED = notRun("Released", "the request mentions a released reference");
+    static final Outcome.Failure NOT_KEPT =
+            unknown("NotKept", "this result was made in a block of calls that did not return it");
+    static final Outcome.Failure BLOCK_THREW = notRun("NotSent", "its block of calls threw, and nothing was sent");
+    static final Outcome.Failure CLOSED = unknown("ClientClosed", "the client was closed");
+
+    private Failures() {}
+
+    static Outcome.Failure notRun(String type, String message) {
+        return new Outcome.Failure(Certainty.NOT_RUN, type, message, ORIGIN);
+    }
+
+    static Outcome.Failure unknown(String type, String message) {
+        return new Outcome.Failure(Certainty.UNKNOWN, type, message, ORIGIN);
+    }
+}

@@ -1,0 +1,128 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Scope;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object, promise or resolver that the client's program holds.
+ *
+ * <p>What the client makes has an <em>alias</em> for a name, so that any thread can make it without waiting for a
+ * lease or for another thread. The loop <em>binds</em> it to the kernel's name when it numbers the request.
+ */
+final class Held implements Handle {
+    /** What the kernel counts for one handle. It outlives the handle, to be given back. The loop owns it. */
+    static final class Claim extends WeakReference<Held> {
+        /** {@link Names#NONE} while the handle is not bound. */
+        long kernelName;
+
+        int times;
+
+        /** The request that must be saved before the claim is known to exist. */
+        long request;
+
+        boolean givenUp;
+
+        /** Keeps the handle from the collector, while someone waits for it or in a client that has no collector. */
+        @Nullable
+        Held pin;
+
+        private Claim(Held held, @Nullable ReferenceQueue<Held> unreachable) {
+            super(held, unreachable);
+        }
+    }
+
+    final Claim claim;
+    final @Nullable Export export;
+
+    /** Whether anyone else can know its name. A result that is not shared leaves the kernel as soon as it settles. */
+    boolean shared = true;
+
+    /** The handles for the references of its outcome, in their order. Set before the outcome. */
+    List<Held> inside = List.of();
+
+    /** Whether the program may no longer use it. */
+    volatile boolean released;
+
+    /** The block of calls that made it, until that block ends. */
+    volatile @Nullable Draft block;
+
+    /** For a promise that follows a completion stage: completes once its resolution has been submitted. */
+    volatile @Nullable CompletableFuture<Void> decided;
+
+    private final Scope scope;
+    private final long name;
+    private final boolean collectable;
+    private volatile @Nullable Outcome outcome;
+    private @Nullable CompletableFuture<Void> settled;
+
+    Held(Scope scope, long name, @Nullable Export export, @Nullable ReferenceQueue<Held> unreachable) {
+        this.scope = scope;
+        this.name = name;
+        this.export = export;
+        this.collectable = unreachable != null;
+        this.claim = new Claim(this, unreachable);
+        claim.pin = collectable ? null : this;
+    }
+
+    @Override
+    public long name() {
+        return name;
+    }
+
+    @Override
+    public Scope scope() {
+        return scope;
+    }
+
+    boolean isBound() {
+        return claim.kernelName != Names.NONE;
+    }
+
+    /** Whether it is a result that its block of calls did not return. */
+    boolean isUnkept() {
+        return released && Failures.NOT_KEPT.equals(outcome);
+    }
+
+    @Nullable
+    Outcome outcome() {
+        return outcome;
+    }
+
+    /** Completes when there is nothing more to wait for, on the thread that settles it: never run a user's code on it. */
+    synchronized CompletableFuture<Void> whenSettled() {
+        if (outcome != null || !Names.isPromise(name)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (settled == null) {
+            settled = new CompletableFuture<>();
+            claim.pin = this;
+        }
+        return settled;
+    }
+
+    /** Does nothing to an object, a resolver or a promise that has settled. */
+    void settle(Outcome result) {
+        CompletableFuture<Void> waiting;
+        synchronized (this) {
+            if (outcome != null || !Names.isPromise(name)) {
+                return;
+            }
+            outcome = result;
+            waiting = settled;
+            settled = null;
+            if (collectable) {
+                claim.pin = null;
+            }
+        }
+        if (waiting != null) {
+            waiting.complete(null);
+        }
+    }
+}

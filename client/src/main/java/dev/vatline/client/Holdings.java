@@ -1,0 +1,153 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.runtime.value.Scope;
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's side of its c-list: which names it holds, how many times, and what it owes back. Any thread can make and
+ * find handles. Only the loop changes what is held.
+ */
+final class Holdings {
+    /** No kernel makes a name with this bit. */
+    private static final long ALIAS = Long.MIN_VALUE;
+
+    private record Debt(Act.Release release, long afterRequest) {}
+
+    private final Scope scope;
+    private final int aliasMaker;
+    private final @Nullable ReferenceQueue<Held> unreachable;
+    private final Map<Long, Held.Claim> claims = new ConcurrentHashMap<>();
+    private final AtomicLong aliases = new AtomicLong();
+    private final ArrayDeque<Debt> debts = new ArrayDeque<>();
+
+    /** @param collecting whether the garbage collector releases handles */
+    Holdings(Scope scope, boolean collecting, RandomGenerator random) {
+        // References are equal when their names are, so two clients in one process must not use the same aliases.
+        aliases.set(random.nextLong(1L << 44, 1L << 45));
+        aliasMaker = random.nextInt(Names.MAX_KERNELS);
+        this.scope = scope;
+        this.unreachable = collecting ? new ReferenceQueue<>() : null;
+    }
+
+    long alias(Names.Kind kind) {
+        return ALIAS | Names.of(aliasMaker, aliases.getAndIncrement(), kind);
+    }
+
+    Held make(Names.Kind kind) {
+        return make(alias(kind), null);
+    }
+
+    Held make(long name, @Nullable Export export) {
+        return new Held(scope, name, export, unreachable);
+    }
+
+    @Nullable
+    Held find(long kernelName) {
+        Held.Claim claim = claims.get(kernelName);
+        return claim == null ? null : claim.get();
+    }
+
+    /** Records that the kernel holds a name for this handle, or will once {@code request} is saved. */
+    void bind(Held held, long kernelName, int times, long request) {
+        held.claim.kernelName = kernelName;
+        held.claim.times = times;
+        held.claim.request = request;
+        claims.put(kernelName, held.claim);
+    }
+
+    /** Forgets a binding that the kernel never made. */
+    void unbind(Held held) {
+        held.claim.times = 0;
+        retire(held.claim);
+    }
+
+    /** Gives the name back. The handle stays usable if it can be bound again. */
+    void retire(Held.Claim claim) {
+        if (claim.times > 0) {
+            debts.add(new Debt(new Act.Release(claim.kernelName, claim.times), claim.request));
+        }
+        claims.remove(claim.kernelName, claim);
+        claim.times = 0;
+        claim.kernelName = Names.NONE;
+    }
+
+    /** Gives up a handle for good, and the copies that its outcome brought. */
+    void release(Held held) {
+        giveBack(giveUp(held));
+    }
+
+    /** Gives back one copy of each handle, and gives up those that have no other. */
+    void giveBack(List<Held> copies) {
+        ArrayDeque<Held> remaining = new ArrayDeque<>(copies);
+        for (Held held = remaining.poll(); held != null; held = remaining.poll()) {
+            Held.Claim claim = held.claim;
+            if (claim.times > 1 || (claim.times == 1 && held.export != null && held.export.isPublished())) {
+                claim.times--;
+                debts.add(new Debt(new Act.Release(claim.kernelName, 1), claim.request));
+            } else if (claim.times == 1) {
+                remaining.addAll(giveUp(held));
+            }
+        }
+    }
+
+    /** Gives back the names whose handles the collector has found unreachable. */
+    void collect() {
+        if (unreachable != null) {
+            for (Reference<? extends Held> gone = unreachable.poll(); gone != null; gone = unreachable.poll()) {
+                retire((Held.Claim) gone);
+            }
+        }
+    }
+
+    int debtCount() {
+        return debts.size();
+    }
+
+    /** The releases that cannot be refused, because the requests that made their names have been saved. */
+    List<Act> takeReleases(long savedRequest) {
+        List<Act> releases = new ArrayList<>();
+        for (int i = Math.min(debts.size(), Limits.TURN_ACTS); i > 0; i--) {
+            Debt debt = debts.remove();
+            if (debt.afterRequest <= savedRequest) {
+                releases.add(debt.release);
+            } else {
+                debts.add(debt);
+            }
+        }
+        return releases;
+    }
+
+    /** Fails every promise that has not settled. */
+    void breakAll(Outcome.Failure failure) {
+        for (Held.Claim claim : claims.values()) {
+            Held held = claim.get();
+            if (held != null) {
+                held.settle(failure);
+            }
+        }
+    }
+
+    private List<Held> giveUp(Held held) {
+        if (held.claim.givenUp) {
+            return List.of();
+        }
+        held.released = true;
+        held.claim.givenUp = true;
+        retire(held.claim);
+        held.settle(Failures.RELEASED_UNSETTLED);
+        return held.inside;
+    }
+}

@@ -1,0 +1,109 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Handles what the kernel says of promises and calls. A value is shown to the program only with the settled promises
+ * inside it, so those events are gathered and handled as one group. The loop owns it.
+ */
+final class Inbox {
+    private final Holdings holdings;
+    private final Exports exports;
+    private final Deliveries deliveries;
+    private final List<Event.Told> following = new ArrayList<>();
+    private final List<Event> first = new ArrayList<>(1);
+    private int awaited;
+
+    Inbox(Holdings holdings, Exports exports, Deliveries deliveries) {
+        this.holdings = holdings;
+        this.exports = exports;
+        this.deliveries = deliveries;
+    }
+
+    void told(Event.Told told) {
+        if (first.isEmpty()) {
+            first.add(told);
+            awaited = told.following();
+        } else {
+            following.add(told);
+            awaited = Math.max(awaited - 1, told.following());
+        }
+        showIfComplete();
+    }
+
+    void deliver(Event.Deliver deliver) {
+        first.add(deliver);
+        awaited = deliver.following();
+        showIfComplete();
+    }
+
+    private void showIfComplete() {
+        if (awaited > 0) {
+            return;
+        }
+        Event event = first.removeFirst();
+        List<Held> surplus = new ArrayList<>(0);
+        if (event instanceof Event.Told told) {
+            List<Held> inside = acquire(told.outcome().references());
+            settleFollowing(surplus);
+            settle(told, inside, surplus);
+        } else if (event instanceof Event.Deliver deliver) {
+            List<Held> inside = acquire(deliver.message().references());
+            settleFollowing(surplus);
+            deliveries.accept(deliver, exports.named(deliver.object()), inside);
+        }
+        if (!surplus.isEmpty()) {
+            holdings.giveBack(surplus);
+        }
+    }
+
+    private void settleFollowing(List<Held> surplus) {
+        if (following.isEmpty()) {
+            return;
+        }
+        List<List<Held>> insides = following.stream()
+                .map(told -> acquire(told.outcome().references()))
+                .toList();
+        for (int i = following.size() - 1; i >= 0; i--) {
+            settle(following.get(i), insides.get(i), surplus);
+        }
+        following.clear();
+    }
+
+    /** If the promise has been let go of, or was told before, the copies that came with its outcome are surplus. */
+    private void settle(Event.Told told, List<Held> inside, List<Held> surplus) {
+        Held promise = holdings.find(told.promise());
+        if (promise == null || promise.outcome() != null) {
+            surplus.addAll(inside);
+            return;
+        }
+        Outcome outcome = told.outcome();
+        promise.inside = inside;
+        promise.settle(outcome);
+        if (!promise.shared) {
+            holdings.retire(promise.claim);
+        }
+    }
+
+    /** Counts one more copy of each name. */
+    private List<Held> acquire(long[] names) {
+        if (names.length == 0) {
+            return List.of();
+        }
+        List<Held> handles = new ArrayList<>(names.length);
+        for (long name : names) {
+            Held held = holdings.find(name);
+            if (held == null || held.released) {
+                Export own = exports.named(name);
+                held = own == null ? holdings.make(name, null) : own.handleOrNew(holdings);
+                holdings.bind(held, name, 0, 0);
+            }
+            held.claim.times++;
+            handles.add(held);
+        }
+        return handles;
+    }
+}

@@ -1,0 +1,34 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.turn.Names;
+import java.util.ArrayDeque;
+
+/** The serial numbers that the kernel has lent for fresh names, used in rising order. */
+final class Leases {
+    private final ArrayDeque<Event.Lease> leases = new ArrayDeque<>();
+    private int kernel;
+    private int usedOfFirst;
+    private long available;
+
+    void add(int lender, Event.Lease lease) {
+        kernel = lender;
+        leases.add(lease);
+        available += lease.serials();
+    }
+
+    boolean has(long serials) {
+        return available >= serials;
+    }
+
+    long fresh(Names.Kind kind) {
+        Event.Lease first = leases.element();
+        long serial = first.firstSerial() + usedOfFirst++;
+        available--;
+        if (usedOfFirst == first.serials()) {
+            leases.remove();
+            usedOfFirst = 0;
+        }
+        return Names.of(kernel, serial, kind);
+    }
+}

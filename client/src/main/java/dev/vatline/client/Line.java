@@ -1,0 +1,202 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.session.ToClient;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one connection to whichever node leads the session's kernel, for as long as it takes. The loop owns it. */
+final class Line implements Connection.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Line.class);
+
+    private static final long RETRY_STEP_NANOS = 20_000_000;
+    private static final long MAX_RETRY_NANOS = 400_000_000;
+
+    /** For this long after a node went silent, its peers are asked again when they still name it as leader. */
+    private static final long SUSPICION_NANOS = 1_500_000_000;
+
+    /** What the line tells its session. */
+    interface Owner {
+        /** A connection to the kernel has started, and nothing has been sent on it. */
+        void opened();
+
+        void received(List<ToClient> messages);
+
+        /** No node will ever accept this client. */
+        void rejected(String reason);
+    }
+
+    private final Environment environment;
+    private final ClientOptions options;
+    private final Route route;
+    private final Owner owner;
+    private final Pulse pulse = new Pulse();
+    private @Nullable Connection connection;
+    private Loop.@Nullable Timer retry;
+    private Address address;
+    private @Nullable Address suspect;
+    private long suspectedNanos;
+    private boolean open;
+    private int failures;
+    private volatile String trouble = "no node has answered";
+
+    Line(Environment environment, ClientOptions options, Route route, Owner owner) {
+        this.environment = environment;
+        this.options = options;
+        this.route = route;
+        this.owner = owner;
+        this.address = options.addresses().getFirst();
+    }
+
+    /** Drops the connection, if there is one, and tries the next node. */
+    void dial() {
+        hangUp();
+        address = route.next();
+        pulse.dialled();
+        Connection dialled = environment.dialer().dial(address, environment.loop(), this);
+        connection = dialled;
+        dialled.send(new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion()).encode());
+    }
+
+    void hangUp() {
+        Connection old = connection;
+        connection = null;
+        open = false;
+        if (old != null) {
+            old.close();
+        }
+        if (retry != null) {
+            retry.cancel();
+            retry = null;
+        }
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    /** Why the last connection ended. */
+    String trouble() {
+        return trouble;
+    }
+
+    void send(List<FromClient> messages) {
+        send(new ToNode.Packet(FromClient.encode(messages)));
+    }
+
+    void progressed() {
+        pulse.progressed();
+    }
+
+    void tick() {
+        if (connection == null) {
+            return;
+        }
+        switch (pulse.tick(connection.backlogBytes())) {
+            case WAIT -> {}
+            case PING -> send(new ToNode.Ping());
+            case GIVE_UP -> {
+                suspect = address;
+                suspectedNanos = environment.loop().steadyNanos();
+                lost("it did not answer");
+            }
+        }
+    }
+
+    @Override
+    public void received(Connection from, byte[] packet) {
+        if (from.equals(connection)) {
+            pulse.heard();
+            try {
+                handle(FromNode.decode(packet));
+            } catch (MalformedException error) {
+                lost("it sent a malformed packet: " + error.getMessage());
+            }
+        }
+    }
+
+    @Override
+    public void closed(Connection from, String reason) {
+        if (from.equals(connection)) {
+            lost(reason);
+        }
+    }
+
+    private void handle(FromNode message) {
+        switch (message) {
+            case FromNode.Packet(byte[] bytes) -> {
+                failures = 0;
+                owner.received(ToClient.decode(bytes));
+            }
+            case FromNode.Welcome welcome -> {
+                route.learn(welcome.map());
+                welcomed(welcome.node());
+            }
+            case FromNode.MapChanged changed -> route.learn(changed.map());
+            case FromNode.Redirect(int leader) -> {
+                Address named = route.addressOf(leader);
+                route.tryNext(isSuspect(named) ? address : named);
+                lost("it does not lead kernel " + route.kernel());
+            }
+            case FromNode.Refused(FromNode.Cause cause, String reason) -> {
+                if (cause.isFinal()) {
+                    owner.rejected(address + " refused the connection: " + reason);
+                } else {
+                    lost(reason);
+                }
+            }
+            case FromNode.Pong _, FromNode.Administered _ -> {}
+        }
+    }
+
+    private void welcomed(int node) {
+        pulse.welcomed();
+        if (route.kernel() == Route.NO_KERNEL) {
+            String mistake = route.choose(node);
+            if (mistake != null) {
+                owner.rejected(mistake);
+                return;
+            }
+            if (!route.isFirstChoice(node)) {
+                dial();
+                return;
+            }
+        }
+        if (route.isHolder(node)) {
+            send(new ToNode.Attach(route.kernel()));
+            open = true;
+            owner.opened();
+        } else {
+            lost("it does not hold kernel " + route.kernel());
+        }
+    }
+
+    private boolean isSuspect(@Nullable Address node) {
+        return node != null
+                && node.equals(suspect)
+                && environment.loop().steadyNanos() - suspectedNanos < SUSPICION_NANOS;
+    }
+
+    private void send(ToNode message) {
+        if (connection != null) {
+            connection.send(message.encode());
+        }
+    }
+
+    private void lost(String reason) {
+        trouble = address + ": " + reason;
+        LOG.debug("Lost the connection to {}", trouble);
+        hangUp();
+        long ceilingNanos = Math.min(RETRY_STEP_NANOS * failures++, MAX_RETRY_NANOS);
+        long delayNanos = ceilingNanos / 2 + environment.random().nextLong(ceilingNanos / 2 + 1);
+        retry = environment.loop().schedule(delayNanos, this::dial);
+    }
+}

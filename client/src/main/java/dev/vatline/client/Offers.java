@@ -1,0 +1,106 @@
+package dev.vatline.client;
+
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.RemoteType;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the objects and promises that a client offers to the cluster, and lets go of what it holds. */
+final class Offers {
+    private final Session session;
+    private final ClientScope scope;
+    private final Waits waits;
+
+    Offers(Session session, Waits waits) {
+        this.session = session;
+        this.scope = session.scope;
+        this.waits = waits;
+    }
+
+    <R extends Remote> R export(Class<R> type, R object) {
+        Handle known = References.handleOf(object);
+        return References.proxy(known == null ? scope.export(target(type, object)) : scope.own(known), type);
+    }
+
+    <R extends Remote> R publish(String label, Class<R> type, R object) {
+        if (References.handleOf(object) != null) {
+            throw new IllegalArgumentException("publish takes an object of this process, not a reference");
+        }
+        waits.block(session.ready);
+        Export export = scope.exports.publish(label, target(type, object));
+        Held held = export.handleOrNew(scope.holdings);
+        if (!export.isInherited()) {
+            scope.submit(new Draft(scope.caller()).add(new Draft.Offer(held, label)));
+        }
+        session.deliveries.claim(export);
+        return References.proxy(held, type);
+    }
+
+    <T extends @Nullable Object> Deferred<T> newPromise() {
+        Held promise = scope.holdings.make(Names.Kind.PROMISE);
+        Held resolver = scope.holdings.make(Names.Kind.RESOLVER);
+        if (scope.caller().block == null) {
+            scope.pace();
+        }
+        scope.submit(new Draft(scope.caller()).add(new Draft.MakePromise(promise, resolver)));
+        return new Deferred<>(References.promise(promise, Object.class), References.resolver(resolver));
+    }
+
+    <T extends @Nullable Object> Promise<T> promise(CompletionStage<T> stage) {
+        Deferred<T> deferred = newPromise();
+        CompletableFuture<Void> decided = new CompletableFuture<>();
+        scope.own(Objects.requireNonNull(References.handleOf(deferred.promise()))).decided = decided;
+        var _ = stage.whenComplete((value, error) -> {
+            try {
+                if (error == null) {
+                    deferred.resolver().resolve(value);
+                } else {
+                    deferred.resolver().reject(Failure.of(cause(error), scope.origin()));
+                }
+            } catch (RuntimeException notAValue) {
+                deferred.resolver().reject(notAValue);
+            }
+            scope.intake.submit(
+                    new Work.Release(scope.own(Objects.requireNonNull(References.handleOf(deferred.resolver())))));
+            decided.complete(null);
+        });
+        return deferred.promise();
+    }
+
+    void release(Object reference) {
+        waits.refuseInBlock("release");
+        Handle handle = References.handleOf(reference);
+        if (handle == null) {
+            Export own = scope.exports.find(reference);
+            handle = own == null ? null : own.handle();
+        }
+        if (handle == null) {
+            return;
+        }
+        Held held = scope.own(handle);
+        if (!held.released && (held.export == null || !held.export.isPublished())) {
+            held.released = true;
+            scope.intake.submit(new Work.Release(held));
+        }
+    }
+
+    private static Throwable cause(Throwable error) {
+        return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    }
+
+    private static Export.Target target(Class<? extends Remote> type, Remote object) {
+        if (!type.isInterface()) {
+            throw new IllegalArgumentException(type.getName() + " is not an interface");
+        }
+        return new Export.Target(object, RemoteType.of(type));
+    }
+}

@@ -1,0 +1,84 @@
+package dev.vatline.client;
+
+/**
+ * Decides when a node has gone silent. It counts the loop's ticks and not time, so a pause of this process is not taken
+ * for the node's. A node that is only slow gets longer with each attempt.
+ */
+final class Pulse {
+    static final long TICK_NANOS = 100_000_000;
+
+    private static final int TICKS_BEFORE_PING = 3;
+    private static final int TICKS_OF_SILENCE = 9;
+
+    /** A process's first handshake loads and interprets all of TLS. */
+    private static final int TICKS_FOR_FIRST_HANDSHAKE = 30;
+
+    private static final int TICKS_TO_TRUST = 100;
+    private static final int MAX_ROUND_TRIP_TICKS = 10;
+    private static final int MAX_HANDSHAKE_DOUBLINGS = 2;
+    private static final int MAX_SILENCE_DOUBLINGS = 5;
+
+    /** A backlog that shrinks by this much shows that the other end is reading. */
+    private static final long PROGRESS_BYTES = 64 << 10;
+
+    /** What a tick calls for. */
+    enum Verdict {
+        WAIT,
+        PING,
+        GIVE_UP
+    }
+
+    private boolean everWelcomed;
+    private boolean welcomed;
+    private int age;
+    private int quiet;
+    private int roundTripTicks;
+    private int slowHandshakes;
+    private int silences;
+    private long lastBacklogBytes;
+
+    void dialled() {
+        welcomed = false;
+        age = 0;
+        quiet = 0;
+        lastBacklogBytes = 0;
+    }
+
+    void welcomed() {
+        everWelcomed = true;
+        welcomed = true;
+        slowHandshakes = 0;
+        roundTripTicks = Math.min(age / 2, MAX_ROUND_TRIP_TICKS);
+    }
+
+    void heard() {
+        quiet = 0;
+    }
+
+    /** The session has moved on, so whatever was slow to cross has crossed. */
+    void progressed() {
+        silences = 0;
+    }
+
+    Verdict tick(long backlogBytes) {
+        age = Math.min(age + 1, TICKS_TO_TRUST << MAX_SILENCE_DOUBLINGS);
+        quiet = lastBacklogBytes - backlogBytes >= PROGRESS_BYTES ? 0 : quiet + 1;
+        lastBacklogBytes = backlogBytes;
+        if (!welcomed) {
+            int allowed = everWelcomed ? TICKS_OF_SILENCE + 2 * roundTripTicks : TICKS_FOR_FIRST_HANDSHAKE;
+            if (quiet <= allowed << Math.min(slowHandshakes / 2, MAX_HANDSHAKE_DOUBLINGS)) {
+                return Verdict.WAIT;
+            }
+            slowHandshakes++;
+            return Verdict.GIVE_UP;
+        }
+        if (quiet > (TICKS_OF_SILENCE + roundTripTicks) << Math.min(silences, MAX_SILENCE_DOUBLINGS)) {
+            silences++;
+            return Verdict.GIVE_UP;
+        }
+        if (age >= TICKS_TO_TRUST && quiet <= 1) {
+            silences = 0;
+        }
+        return quiet > 0 && quiet % TICKS_BEFORE_PING == 0 ? Verdict.PING : Verdict.WAIT;
+    }
+}

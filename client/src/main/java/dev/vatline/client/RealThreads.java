@@ -1,0 +1,88 @@
+package dev.vatline.client;
+
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.inject.Injection;
+import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.platform.netty.NettyNetwork;
+import dev.vatline.platform.tls.Tls;
+import dev.vatline.runtime.value.Outcomes;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+
+/** The threads of a client in a real process. None of the program's code runs on its loop. */
+final class RealThreads implements Environment.Threads {
+    private final NettyLoop loop;
+
+    /** One thread, so futures complete in order. It gets a stand-in while a callback waits for another future. */
+    private final ForkJoinPool callbacks =
+            new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+
+    private final ExecutorService objects = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("vatline-client-objects").daemon().factory());
+
+    private RealThreads(NettyLoop loop) {
+        this.loop = loop;
+    }
+
+    static Environment environment(ClientOptions options) {
+        Path authority = options.authority();
+        if (authority == null) {
+            throw new IllegalArgumentException("a client needs the file of the cluster's certificate authority");
+        }
+        Tls tls = Tls.forClient(authority);
+        Path conditions = options.conditions();
+        Dialer dialer = conditions == null
+                ? new NettyNetwork(tls)
+                : new NettyNetwork(
+                        tls,
+                        new Injection(conditions, Failures.ORIGIN, Objects.requireNonNullElse(options.region(), "")));
+        NettyLoop loop = NettyLoop.start("vatline-client");
+        return new Environment(loop, dialer, new SecureRandom(), new RealThreads(loop));
+    }
+
+    /** The pool is never shut down, because a future can be asked for after the end. Its thread ends when idle. */
+    @Override
+    public Executor callbacks() {
+        return callbacks;
+    }
+
+    @Override
+    public Executor objects() {
+        return objects;
+    }
+
+    @Override
+    public void block(CompletableFuture<?> done) {
+        try {
+            done.get();
+        } catch (ExecutionException _) {
+            // The caller reads the failure from the future.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw Outcomes.toFailure(Failures.unknown("Interrupted", "the thread was interrupted while it waited"));
+        }
+    }
+
+    @Override
+    public boolean mayPace() {
+        return true;
+    }
+
+    @Override
+    public boolean collects() {
+        return true;
+    }
+
+    @Override
+    public void shutDown() {
+        objects.shutdown();
+        Thread.ofVirtual().start(loop::close);
+    }
+}

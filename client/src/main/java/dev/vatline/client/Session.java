@@ -1,0 +1,284 @@
+package dev.vatline.client;
+
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.session.ToClient;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.platform.Loop;
+import dev.vatline.runtime.value.Outcomes;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One incarnation of a session, across any number of connections. Requests and events are numbered, and each side keeps
+ * its own until the other has them, so a new connection loses, repeats and reorders nothing. The loop owns it.
+ */
+final class Session implements Line.Owner {
+    private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+    /** Acknowledgments and releases wait for other traffic or for the next tick, unless this much has gathered. */
+    private static final int LAZY_COUNT = 256;
+
+    private static final int LAZY_BYTES = 256 << 10;
+
+    /** How long a new session waits for its kernel, if any other would do. */
+    private static final int TICKS_TO_CHOOSE_AGAIN = 50;
+
+    /** How long to wait for the kernel to confirm a departure. If it never hears, the session expires. */
+    private static final long LEAVE_NANOS = 3_000_000_000L;
+
+    /** Completes when the session can send, and the objects of earlier processes are known. */
+    final CompletableFuture<Void> ready = new CompletableFuture<>();
+
+    final CompletableFuture<Outcome.Failure> ended = new CompletableFuture<>();
+    final Route route;
+    final Line line;
+    final Deliveries deliveries;
+    final ClientScope scope;
+
+    private final Environment environment;
+    private final ClientOptions options;
+    private final Leases leases = new Leases();
+    private final Outbox outbox = new Outbox();
+    private final ArrayDeque<Work> unbound = new ArrayDeque<>();
+    private final Binder binder;
+    private final Inbox inbox;
+    private Loop.@Nullable Timer ticker;
+    private String name = "";
+    private long incarnation;
+    private boolean resuming;
+    private boolean attached;
+    private boolean leaving;
+    private boolean leaveSent;
+    private volatile boolean lostWork;
+    private int ticksUnattached;
+    private long eventsSeen;
+    private long eventsAcknowledged;
+    private long unacknowledgedBytes;
+
+    Session(ClientOptions options, Environment environment) {
+        this.options = options;
+        this.environment = environment;
+        Intake intake = new Intake(options.unsavedBytes(), () -> onLoop(this::pump));
+        scope = new ClientScope(intake, environment.threads(), environment.random());
+        deliveries = new Deliveries(scope, environment.threads().objects());
+        binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake);
+        inbox = new Inbox(scope.holdings, scope.exports, deliveries);
+        route = new Route(options, environment.random());
+        line = new Line(environment, options, route, this);
+    }
+
+    /** Runs a task on the loop, unless the session has ended by then. */
+    void onLoop(Runnable task) {
+        if (!ended.isDone()) {
+            environment.loop().execute(() -> {
+                if (!ended.isDone()) {
+                    task.run();
+                }
+            });
+        }
+    }
+
+    void start() {
+        incarnation = environment.random().nextLong();
+        name = Objects.requireNonNullElseGet(
+                options.session(),
+                () -> "%016x%016x".formatted(incarnation, environment.random().nextLong()));
+        line.dial();
+        ticker = environment.loop().schedule(Pulse.TICK_NANOS, this::tick);
+    }
+
+    /** Takes no more work, and ends the incarnation once all that it has taken is saved. */
+    void leave() {
+        scope.intake.close(Failures.CLOSED);
+        leaving = true;
+        pump();
+    }
+
+    /** Whether it ended while something that the program had sent was not known to be saved. */
+    boolean lostWork() {
+        return lostWork;
+    }
+
+    void end(Outcome.Failure reason) {
+        if (ended.isDone()) {
+            return;
+        }
+        if (ticker != null) {
+            ticker.cancel();
+        }
+        line.hangUp();
+        var _ = deliveries.stop();
+        scope.intake.close(reason);
+        unbound.addAll(scope.intake.take());
+        lostWork = scope.intake.hasUnsaved();
+        scope.holdings.breakAll(reason);
+        outbox.end(reason);
+        for (Work work : unbound) {
+            switch (work) {
+                case Draft draft -> draft.breakResults(reason.asNotRun());
+                case Work.Barrier barrier -> pass(barrier, reason);
+                case Work.Release _ -> {}
+            }
+        }
+        unbound.clear();
+        ready.completeExceptionally(Outcomes.toFailure(reason));
+        ended.complete(reason);
+    }
+
+    @Override
+    public void opened() {
+        attached = false;
+        line.send(List.of(new FromClient.Attach(name, options.session() != null, incarnation, resuming, eventsSeen)));
+    }
+
+    @Override
+    public void received(List<ToClient> messages) {
+        for (ToClient message : messages) {
+            switch (message) {
+                case ToClient.Attached(long savedRequest) -> {
+                    resuming = true;
+                    attached = true;
+                    leaveSent = false;
+                    outbox.rewind(savedRequest);
+                }
+                case ToClient.Saved(long request) -> {
+                    if (request > outbox.savedRequest()) {
+                        line.progressed();
+                        outbox.saved(request);
+                    }
+                }
+                case ToClient.Numbered(long number, Event event) -> {
+                    if (number == eventsSeen + 1) {
+                        eventsSeen = number;
+                        unacknowledgedBytes += event.sizeBytes();
+                        line.progressed();
+                        handle(event);
+                    }
+                }
+                case ToClient.Ended(String reason) -> {
+                    end(leaving && outbox.isEmpty() ? Failures.CLOSED : Failures.unknown("SessionEnded", reason));
+                    return;
+                }
+            }
+        }
+        pump();
+    }
+
+    @Override
+    public void rejected(String reason) {
+        end(Failures.unknown("ConnectionRefused", reason));
+    }
+
+    private void handle(Event event) {
+        switch (event) {
+            case Event.Told told -> inbox.told(told);
+            case Event.Deliver deliver -> inbox.deliver(deliver);
+            case Event.Refused(long request, Outcome.Failure failure) -> outbox.refused(request, failure);
+            case Event.Collected(long object) -> scope.exports.forget(object);
+            case Event.Published(String label, long object) -> scope.exports.inherit(label, object);
+            case Event.Lease lease -> {
+                leases.add(route.kernel(), lease);
+                scope.host.claim.kernelName = Names.host(route.kernel());
+                ready.complete(null);
+            }
+        }
+    }
+
+    private void tick() {
+        ticker = environment.loop().schedule(Pulse.TICK_NANOS, this::tick);
+        line.tick();
+        if (!resuming && options.session() == null && ++ticksUnattached % TICKS_TO_CHOOSE_AGAIN == 0) {
+            chooseAgain();
+        }
+        scope.holdings.collect();
+        flush(true);
+    }
+
+    private void chooseAgain() {
+        if (options.kernel() == null && route.kernel() != Route.NO_KERNEL) {
+            route.use(Route.NO_KERNEL);
+            line.dial();
+        }
+    }
+
+    /** Numbers what the program has submitted, and sends it. */
+    private void pump() {
+        unbound.addAll(scope.intake.take());
+        while (!unbound.isEmpty() && bind(unbound.element())) {
+            unbound.remove();
+        }
+        if (leaving && !resuming && unbound.isEmpty()) {
+            end(Failures.CLOSED);
+        } else {
+            flush(false);
+        }
+    }
+
+    private boolean bind(Work work) {
+        switch (work) {
+            case Draft draft -> {
+                return ready.isDone() && binder.bind(draft);
+            }
+            case Work.Release(Held held) -> scope.holdings.release(held);
+            case Work.Barrier barrier -> outbox.whenSaved(failure -> pass(barrier, failure));
+        }
+        return true;
+    }
+
+    private static void pass(Work.Barrier barrier, Outcome.@Nullable Failure end) {
+        Outcome.Failure failure = end == null ? barrier.caller().refusal : end;
+        barrier.caller().refusal = null;
+        if (failure == null) {
+            barrier.saved().complete(null);
+        } else {
+            barrier.saved().completeExceptionally(Outcomes.toFailure(failure));
+        }
+    }
+
+    private void flush(boolean due) {
+        if (!attached || !line.isOpen() || leaveSent) {
+            return;
+        }
+        if (!leaving && (due || scope.holdings.debtCount() >= LAZY_COUNT)) {
+            release();
+        }
+        boolean acknowledge = eventsSeen > eventsAcknowledged
+                && (due
+                        || outbox.hasUnsent()
+                        || eventsSeen - eventsAcknowledged >= LAZY_COUNT
+                        || unacknowledgedBytes >= LAZY_BYTES)
+                && !deliveries.isFull();
+        while (acknowledge || outbox.hasUnsent()) {
+            List<FromClient> packet = outbox.takePacket();
+            if (acknowledge) {
+                packet.add(new FromClient.Acknowledge(eventsSeen));
+                eventsAcknowledged = eventsSeen;
+                unacknowledgedBytes = 0;
+                acknowledge = false;
+            }
+            line.send(packet);
+        }
+        if (leaving && outbox.isEmpty() && unbound.isEmpty()) {
+            leaveSent = true;
+            line.send(List.of(new FromClient.Leave()));
+            environment.loop().schedule(LEAVE_NANOS, () -> end(Failures.CLOSED));
+        }
+    }
+
+    private void release() {
+        List<Act> releases = scope.holdings.takeReleases(outbox.savedRequest());
+        if (!releases.isEmpty()) {
+            long bytes = (long) Binder.SMALL_ACT_BYTES * releases.size();
+            outbox.add(
+                    releases, null, null, bytes, failure -> LOG.warn("A release was refused: {}", failure.message()));
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.vatline.client;
+
+import dev.vatline.api.Promise;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.References;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the program waits. The futures inside a client complete on its loop, so the program never gets one: it gets a copy
+ * that the callback thread completes.
+ */
+final class Waits {
+    private final Session session;
+    private final Environment environment;
+
+    Waits(Session session, Environment environment) {
+        this.session = session;
+        this.environment = environment;
+    }
+
+    <T extends @Nullable Object> T await(Promise<T> promise, @Nullable Duration timeout) {
+        refuseInBlock("await");
+        CompletableFuture<Void> settled = whenSettled(promise);
+        if (timeout == null || settled.isDone()) {
+            block(settled);
+            return promise.get();
+        }
+        CompletableFuture<Void> either = settled.copy();
+        session.onLoop(() -> {
+            var timer = environment.loop().schedule(timeout.toNanos(), () -> either.complete(null));
+            var _ = either.thenRun(() -> session.onLoop(timer::cancel));
+        });
+        block(either);
+        if (!promise.isSettled()) {
+            throw Outcomes.toFailure(Failures.unknown("Timeout", "no answer after " + timeout.toMillis() + " ms"));
+        }
+        return promise.get();
+    }
+
+    <T extends @Nullable Object> CompletableFuture<T> future(Promise<T> promise) {
+        return forProgram(whenSettled(promise), promise::get);
+    }
+
+    CompletableFuture<Void> whenSaved() {
+        refuseInBlock("waiting for a save");
+        var barrier = new Work.Barrier(session.scope.caller(), new CompletableFuture<>());
+        Outcome.Failure closed = session.scope.intake.submit(barrier);
+        return closed == null ? barrier.saved() : CompletableFuture.failedFuture(Outcomes.toFailure(closed));
+    }
+
+    /** A future for the program, which has the value once {@code inner} has completed. */
+    <T extends @Nullable Object> CompletableFuture<T> forProgram(CompletableFuture<?> inner, Supplier<T> value) {
+        CompletableFuture<T> outer = new CompletableFuture<>();
+        Runnable complete = () -> {
+            try {
+                block(inner);
+                outer.complete(value.get());
+            } catch (RuntimeException error) {
+                outer.completeExceptionally(error);
+            }
+        };
+        if (inner.isDone()) {
+            complete.run();
+        } else {
+            var _ = inner.whenComplete(
+                    (_, _) -> environment.threads().callbacks().execute(complete));
+        }
+        return outer;
+    }
+
+    /** Waits for a future of the client's own, and throws its failure. */
+    void block(CompletableFuture<?> inner) {
+        environment.threads().block(inner);
+        try {
+            inner.join();
+        } catch (CompletionException error) {
+            throw error.getCause() instanceof RuntimeException cause ? cause : error;
+        }
+    }
+
+    void refuseInBlock(String what) {
+        if (session.scope.caller().block != null) {
+            throw new IllegalStateException(what + " cannot be used in a block of calls, which is sent when it ends");
+        }
+    }
+
+    private CompletableFuture<Void> whenSettled(Promise<?> promise) {
+        Handle handle = References.handleOf(promise);
+        return handle == null
+                ? CompletableFuture.completedFuture(null)
+                : session.scope.own(handle).whenSettled();
+    }
+}
