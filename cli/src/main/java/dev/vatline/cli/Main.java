@@ -1,5 +1,11 @@
 package dev.vatline.cli;
 
+import dev.vatline.cli.admin.FailuresCommand;
+import dev.vatline.cli.admin.NodeCommand;
+import dev.vatline.cli.admin.NodesCommand;
+import dev.vatline.cli.admin.OverrideCommand;
+import dev.vatline.cli.admin.StatusCommand;
+import dev.vatline.cli.admin.TokenCommand;
 import dev.vatline.cli.cluster.AuthorityCommand;
 import dev.vatline.cli.cluster.ClusterCommand;
 import dev.vatline.cli.cluster.RealLossCommand;
@@ -21,6 +27,12 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         subcommands = {
             ClusterCommand.class,
+            NodeCommand.class,
+            StatusCommand.class,
+            FailuresCommand.class,
+            NodesCommand.class,
+            OverrideCommand.class,
+            TokenCommand.class,
             AuthorityCommand.class,
             RealLossCommand.class,
             HelpCommand.class,

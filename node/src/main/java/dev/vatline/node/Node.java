@@ -1,6 +1,7 @@
 package dev.vatline.node;
 
 import dev.vatline.node.admin.Desk;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
@@ -110,6 +111,13 @@ public final class Node implements Acceptor {
     /** The kernels that run here now. This reads every loop's state, so it is only for loops that share one thread. */
     public List<KernelDriver> drivers() {
         return shards.stream().flatMap(shard -> shard.drivers().stream()).toList();
+    }
+
+    /** What each replica here says of itself. Like {@link #drivers}, it is only for loops that share one thread. */
+    public List<ReplicaReport> replicas() {
+        return shards.stream()
+                .flatMap(shard -> shard.report().replicas().stream())
+                .toList();
     }
 
     /** Hands over what this node leads, closes its connections and files, and then runs {@code then}. */

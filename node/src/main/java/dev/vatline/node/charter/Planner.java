@@ -48,11 +48,12 @@ final class Planner {
     static void step(Draft draft, Roll roll) {
         Planner planner = new Planner(draft, roll);
         planner.evacuate();
+        planner.swapLeaders();
         for (String region : planner.usableByRegion.keySet()) {
             planner.addKernels(region);
             planner.evenReplicas(region);
+            planner.moveLeader(region);
         }
-        planner.evenLeaders();
         planner.removeDrained();
     }
 
@@ -126,7 +127,21 @@ final class Planner {
                 .ifPresent(seat -> move(seat, from, to));
     }
 
-    private void evenLeaders() {
+    /** Copies a kernel to the idlest node, when no swap of a leader with its own follower can help. */
+    private void moveLeader(String region) {
+        int from = Collections.max(usable(region), Comparator.comparingInt(node -> ledBy[node]));
+        int to = Collections.min(usable(region), Comparator.comparingInt(node -> ledBy[node]));
+        if (ledBy[from] - ledBy[to] >= 2 && usable(region).stream().allMatch(node -> arrivingAt[node] == 0)) {
+            draft.kernels().stream()
+                    .filter(seat -> seat.replicas().getFirst() == from
+                            && !seat.replicas().contains(to)
+                            && isSteady(seat))
+                    .findFirst()
+                    .ifPresent(seat -> move(seat, from, to));
+        }
+    }
+
+    private void swapLeaders() {
         for (Seat seat : List.copyOf(draft.kernels())) {
             int leader = seat.replicas().getFirst();
             int idlest = seat.replicas().stream()

@@ -1,0 +1,88 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.cli.ClusterOptions;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code vatline nodes}. */
+@Command(name = "nodes", description = "Add, drain and replace the nodes of a running cluster.")
+public final class NodesCommand {
+    private static final int STILL_UNDER_WAY = 3;
+
+    /** What each of these commands takes. */
+    static final class Change {
+        @Mixin
+        private ClusterOptions cluster = new ClusterOptions();
+
+        @Option(
+                names = "--wait",
+                paramLabel = "SECONDS",
+                description = "How long to watch the change. The cluster finishes it either way.")
+        private long waitSeconds = 600;
+
+        int make(Amendment amendment, Predicate<AdminReply.Reports> isDone, String done)
+                throws IOException, InterruptedException {
+            try (Operator operator = new Operator(cluster)) {
+                operator.amend(amendment);
+                if (waitSeconds > 0 && isDone.test(operator.await(isDone, Duration.ofSeconds(waitSeconds)))) {
+                    System.out.println(done);
+                    return 0;
+                }
+            }
+            System.out.println("The change is saved, and under way. `vatline status` shows how far it has got.");
+            return waitSeconds > 0 ? STILL_UNDER_WAY : 0;
+        }
+    }
+
+    @Command(
+            name = "add",
+            description = "Add a node. It gets kernels of its own, and a share of its region's replicas.")
+    int add(
+            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "REGION") String region,
+            @Parameters(paramLabel = "HOST:PORT") String address,
+            @Mixin Change change)
+            throws IOException, InterruptedException {
+        return change.make(
+                new Amendment.Add(name, region, Address.parse(address)),
+                reports -> hasJoined(name, reports),
+                name + " has joined.");
+    }
+
+    @Command(name = "drain", description = "Move a node's replicas to the rest of its region, and then remove it.")
+    int drain(@Parameters(paramLabel = "NAME") String name, @Mixin Change change)
+            throws IOException, InterruptedException {
+        return change.make(
+                new Amendment.Drain(name),
+                reports -> reports.map().named(name) == null,
+                name + " has been drained and removed. It stops by itself.");
+    }
+
+    @Command(name = "replace", description = "Add a node in place of a dead one, and rebuild the dead one's replicas.")
+    int replace(
+            @Parameters(paramLabel = "DEAD") String dead,
+            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "HOST:PORT") String address,
+            @Mixin Change change)
+            throws IOException, InterruptedException {
+        return change.make(
+                new Amendment.Replace(dead, name, Address.parse(address)),
+                reports -> reports.map().named(dead) == null && hasJoined(name, reports),
+                name + " has replaced " + dead + ".");
+    }
+
+    private static boolean hasJoined(String name, AdminReply.Reports reports) {
+        ClusterMap.Member node = reports.map().named(name);
+        return node != null && new Health(reports).node(node.id()) != null;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.cli.ClusterOptions;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.platform.netty.NettyNetwork;
+import dev.vatline.platform.tls.Tls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** A command's way to its cluster. A refusal becomes an exception, whose message is what the user sees. */
+final class Operator implements AutoCloseable {
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    private final NettyLoop loop;
+    private final AdminClient client;
+
+    Operator(ClusterOptions cluster) throws IOException {
+        ClientOptions options = cluster.operatorOptions();
+        NettyNetwork network = new NettyNetwork(Tls.forClient(Objects.requireNonNull(options.authority())));
+        loop = NettyLoop.start("vatline-operator");
+        client = new AdminClient(loop, network, options.addresses(), options.token());
+    }
+
+    <T extends AdminReply> T ask(AdminRequest request, Class<T> expected) {
+        AdminReply reply = client.ask(request).join();
+        return switch (reply) {
+            case AdminReply.Refused(String reason) -> throw new IllegalStateException(Labels.printable(reason));
+            case AdminReply.Unavailable(String reason) ->
+                throw new IllegalStateException("the cluster did not answer: " + Labels.printable(reason));
+            default -> expected.cast(reply);
+        };
+    }
+
+    void amend(Amendment amendment) {
+        ask(new AdminRequest.Amend(amendment), AdminReply.Done.class);
+    }
+
+    AdminReply.Reports status() {
+        return ask(new AdminRequest.Status(), AdminReply.Reports.class);
+    }
+
+    /** Returns the first status that passes the test, or the last one in time. Says what it is waiting for. */
+    AdminReply.Reports await(Predicate<AdminReply.Reports> isDone, Duration limit) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        String said = "";
+        AdminReply.Reports reports = status();
+        while (!isDone.test(reports)
+                && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) < 0) {
+            List<String> problems = new Health(reports).problems();
+            String progress = problems.isEmpty()
+                    ? said
+                    : "Waiting: " + Labels.printable(problems.getFirst())
+                            + (problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "");
+            if (!progress.equals(said)) {
+                System.err.println(progress);
+                said = progress;
+            }
+            Thread.sleep(POLL);
+            reports = status();
+        }
+        return reports;
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

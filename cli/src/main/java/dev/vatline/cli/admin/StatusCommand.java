@@ -1,0 +1,176 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.cli.ClusterOptions;
+import dev.vatline.cli.Json;
+import dev.vatline.kernel.Census;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.platform.wire.ClusterMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code vatline status}. */
+@Command(
+        name = "status",
+        description = "Show the nodes, each kernel's leader and tables, and all that is wrong.",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:Nothing is wrong, and any one node may be stopped.",
+            "1:A kernel has no leader, or the cluster cannot be reached.",
+            "3:Every kernel is serving, but something needs attention or is still under way."
+        })
+public final class StatusCommand implements Callable<Integer> {
+    private static final int DEGRADED = 3;
+    private static final int MOST_ROWS = 40;
+
+    record NodeRow(
+            String name,
+            String region,
+            String address,
+            String state,
+            long leads,
+            @Nullable NodeReport report) {}
+
+    record KernelRow(
+            int kernel,
+            String region,
+            @Nullable String leader,
+            List<String> replicas,
+            @Nullable Census census) {}
+
+    record Status(
+            String cluster,
+            long mapVersion,
+            boolean serving,
+            List<String> problems,
+            List<NodeRow> nodes,
+            List<KernelRow> kernels) {}
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--wait",
+            paramLabel = "SECONDS",
+            description = "First wait up to this long for nothing to be wrong.")
+    private long waitSeconds;
+
+    @Option(names = "--all", description = "Show every row, however large the cluster is.")
+    private boolean all;
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Status status;
+        try (Operator operator = new Operator(cluster)) {
+            status = digest(operator.await(
+                    reports -> new Health(reports).problems().isEmpty(), Duration.ofSeconds(waitSeconds)));
+        }
+        if (json) {
+            System.out.println(Json.line(status));
+        } else {
+            print(status);
+        }
+        return !status.serving ? 1 : status.problems.isEmpty() ? 0 : DEGRADED;
+    }
+
+    private static Status digest(AdminReply.Reports reports) {
+        ClusterMap map = reports.map();
+        Health health = new Health(reports);
+        return new Status(
+                map.cluster(),
+                map.version(),
+                health.isServing(),
+                health.problems(),
+                map.nodes().stream()
+                        .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
+                        .map(node -> row(node, health.node(node.id())))
+                        .toList(),
+                map.kernels().stream()
+                        .map(seat -> row(seat, health.lead(seat.kernel()), map))
+                        .toList());
+    }
+
+    private static NodeRow row(ClusterMap.Member node, @Nullable NodeReport report) {
+        List<ReplicaReport> replicas = report == null ? List.of() : report.replicas();
+        return new NodeRow(
+                node.name(),
+                node.region(),
+                node.address().toString(),
+                report == null ? "silent" : node.standing().name().toLowerCase(Locale.ROOT),
+                replicas.stream()
+                        .filter(replica -> replica.isServing() && replica.group() != Charter.KEEPERS)
+                        .count(),
+                report);
+    }
+
+    private static KernelRow row(ClusterMap.Seat seat, Health.@Nullable Lead lead, ClusterMap map) {
+        return new KernelRow(
+                seat.kernel(),
+                seat.region(),
+                lead == null ? null : map.node(lead.node()).name(),
+                seat.replicas().stream().map(node -> map.node(node).name()).toList(),
+                lead == null ? null : lead.report().census());
+    }
+
+    private void print(Status status) {
+        String verdict = !status.serving
+                ? "is NOT SERVING"
+                : status.problems.isEmpty() ? "is healthy" : "is serving, but degraded";
+        System.out.printf(
+                "Cluster %s %s: nodes %d, kernels %d, map version %d.%n",
+                status.cluster, verdict, status.nodes.size(), status.kernels.size(), status.mapVersion);
+        int most = all ? Integer.MAX_VALUE : MOST_ROWS;
+        status.problems.stream().limit(most).forEach(problem -> System.out.println("  " + Labels.printable(problem)));
+        Columns nodes = new Columns("NODE", "REGION", "ADDRESS", "STATE", "LEADS", "CLIENTS");
+        status.nodes.stream().limit(most).forEach(node -> {
+            NodeReport report = node.report;
+            nodes.add(
+                    node.name,
+                    node.region,
+                    node.address,
+                    node.state,
+                    node.leads,
+                    report == null ? null : report.clients());
+        });
+        Columns kernels = new Columns(
+                "KERNEL", "LEADER", "REPLICAS", "VATS", "OBJECTS", "PROMISES", "HELD", "UNACKNOWLEDGED", "FAILURES");
+        status.kernels.stream().limit(most).forEach(kernel -> add(kernel, kernels));
+        System.out.print(System.lineSeparator() + nodes + System.lineSeparator() + kernels);
+        if (Math.max(status.problems.size(), Math.max(status.nodes.size(), status.kernels.size())) > most) {
+            System.out.printf("%nOnly the first %d rows of each list are shown. Use --all for the rest.%n", most);
+        }
+    }
+
+    private static void add(KernelRow kernel, Columns columns) {
+        String replicas = String.join(",", kernel.replicas);
+        Census census = kernel.census;
+        if (census == null) {
+            columns.add(kernel.kernel, kernel.leader, replicas);
+        } else {
+            columns.add(
+                    kernel.kernel,
+                    kernel.leader,
+                    replicas,
+                    census.vats(),
+                    census.objects(),
+                    census.places(),
+                    census.heldFrames(),
+                    census.unacknowledgedFrames(),
+                    census.failures());
+        }
+    }
+}

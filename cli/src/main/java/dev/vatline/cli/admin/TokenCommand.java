@@ -1,0 +1,121 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.cli.ClusterOptions;
+import dev.vatline.cli.Json;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.PrivateFiles;
+import dev.vatline.runtime.Grant;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code vatline token}. A secret is made here and written to a private file. The cluster gets only its digest. */
+@Command(name = "token", description = "Create, list and revoke the tokens that clients connect with.")
+public final class TokenCommand {
+    private static final String FILE = "A new file for the secret, which only you can read.";
+
+    record Row(String name, String holder, boolean administer, List<String> names) {}
+
+    record Listing(List<Row> tokens) {}
+
+    @Command(
+            name = "first",
+            description = "Make the token of a cluster that is not yet founded, for its configuration.")
+    void first(@Parameters(paramLabel = "FILE", description = FILE) Path file) throws IOException {
+        System.out.println("admin_token_sha256 = \"" + writeSecret(file) + "\"");
+    }
+
+    @Command(name = "create", description = "Create a token.")
+    void create(
+            @Parameters(paramLabel = "NAME", description = "What it is listed and revoked by.") String name,
+            @Parameters(paramLabel = "FILE", description = FILE) Path file,
+            @Option(
+                            names = "--names",
+                            paramLabel = "VAT",
+                            split = ",",
+                            description = "The vats that it may look up: whole names, or prefixes that end in *.")
+                    @Nullable
+                    List<String> names,
+            @Option(
+                            names = "--administer",
+                            description = "Let it deploy, manage vats, nodes and tokens, and see status.")
+                    boolean administer,
+            @Option(
+                            names = "--holder",
+                            paramLabel = "NAME",
+                            description =
+                                    "Share sessions with this holder's other tokens, to replace one without a gap.")
+                    @Nullable
+                    String holder,
+            @Mixin ClusterOptions cluster)
+            throws IOException {
+        if (names == null && !administer) {
+            throw new IllegalArgumentException("this token could do nothing: give --names, or --administer");
+        }
+        List<String> patterns =
+                names == null ? List.of("*") : names.stream().map(String::strip).toList();
+        for (String pattern : patterns) {
+            if (pattern.isEmpty() || pattern.substring(0, pattern.length() - 1).contains("*")) {
+                throw new IllegalArgumentException("\"" + pattern + "\" is neither a name nor a prefix that ends in *");
+            }
+        }
+        Grant grant = new Grant(holder == null ? name : holder, administer, patterns);
+        try (Operator operator = new Operator(cluster)) {
+            Token token = new Token(name, writeSecret(file), grant);
+            try {
+                operator.amend(new Amendment.Issue(token));
+            } catch (IllegalStateException refused) {
+                Files.delete(file);
+                throw refused;
+            }
+        }
+        System.out.println("Created the token " + name + ". Its secret is in " + file + ", and nowhere else.");
+    }
+
+    @Command(name = "list", description = "List the tokens and their rights.")
+    void list(
+            @Option(names = "--json", description = "Print one JSON object.") boolean json,
+            @Mixin ClusterOptions cluster)
+            throws IOException {
+        List<Row> rows;
+        try (Operator operator = new Operator(cluster)) {
+            rows = operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class).tokens().stream()
+                    .map(token -> new Row(
+                            token.name(),
+                            token.grant().holder(),
+                            token.grant().administer(),
+                            token.grant().names()))
+                    .toList();
+        }
+        Columns columns = new Columns("NAME", "HOLDER", "ADMINISTER", "NAMES");
+        rows.forEach(
+                row -> columns.add(row.name, row.holder, row.administer ? "yes" : "no", String.join(",", row.names)));
+        System.out.print(json ? Json.line(new Listing(rows)) + System.lineSeparator() : columns.toString());
+    }
+
+    @Command(name = "revoke", description = "Revoke a token, and close its connections on every node.")
+    void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster) throws IOException {
+        try (Operator operator = new Operator(cluster)) {
+            operator.amend(new Amendment.Revoke(name));
+        }
+        System.out.println("Revoked the token " + name + ".");
+    }
+
+    /** Returns the secret's digest. */
+    private static String writeSecret(Path file) throws IOException {
+        String secret = Tokens.generate(new SecureRandom());
+        PrivateFiles.create(file, secret + "\n");
+        return Tokens.digest(secret);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.vatline.node;
+
+import dev.vatline.node.config.ConfigFile;
+import dev.vatline.node.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one node as a whole process, until it is signalled or removed from its cluster. */
+public final class NodeMain {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+    private static final int EXIT_CANNOT_START = 1;
+    private static final int EXIT_MISUSE = 2;
+    private static final int EXIT_CRASHED = 70;
+
+    private NodeMain() {}
+
+    public static void main(String[] arguments) throws InterruptedException {
+        if (arguments.length != 1) {
+            System.err.println("vatline: a node takes one argument, its configuration file");
+            System.exit(EXIT_MISUSE);
+        }
+        try {
+            run(ConfigFile.read(Path.of(arguments[0])));
+        } catch (RuntimeException e) {
+            System.err.println("vatline: " + (e.getMessage() == null ? e : e.getMessage()));
+            System.exit(EXIT_CANNOT_START);
+        }
+    }
+
+    /** Returns only when the node has been drained and removed. */
+    public static void run(NodeConfig config) throws InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler(NodeMain::crash);
+        try (NodeProcess process = NodeProcess.start(config)) {
+            Runtime.getRuntime().addShutdownHook(new Thread(process::close, "vatline-stop"));
+            CountDownLatch removed = new CountDownLatch(1);
+            process.node().whenRemoved(removed::countDown);
+            removed.await();
+            LOG.info("{} has been removed from its cluster, and {} may be deleted", config.name(), config.data());
+        }
+    }
+
+    /** After an error that nothing expected, the state in memory cannot be trusted. The log can, and so can the peers. */
+    private static void crash(Thread thread, Throwable failure) {
+        try {
+            LOG.error("Exiting after an unexpected error in {}", thread.getName(), failure);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_CRASHED);
+        }
+    }
+}

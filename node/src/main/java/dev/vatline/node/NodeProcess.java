@@ -1,0 +1,140 @@
+package dev.vatline.node;
+
+import dev.vatline.kernel.Kernel;
+import dev.vatline.log.DataFolder;
+import dev.vatline.log.LogTuning;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.config.NodeConfig;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.Network;
+import dev.vatline.platform.inject.Injection;
+import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.platform.netty.NettyNetwork;
+import dev.vatline.platform.tls.Tls;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.VatRuntime;
+import java.io.UncheckedIOException;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Node} on real threads, sockets and files. */
+public final class NodeProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final long STOP_SECONDS = 10;
+
+    private final DataFolder folder;
+    private final List<NettyLoop> loops = new ArrayList<>();
+    private final Node node;
+    private final Network.Port port;
+    private boolean isClosed;
+
+    private NodeProcess(NodeConfig config, Tls tls, DataFolder folder) {
+        this.folder = folder;
+        Path conditions = config.conditions();
+        Network network = new NettyNetwork(
+                tls, conditions == null ? null : new Injection(conditions, config.name(), config.region()));
+        for (int number = 0; number < config.threads(); number++) {
+            loops.add(NettyLoop.start("vatline-loop-" + number));
+        }
+        Charter founding = config.founding();
+        int replicas = founding.layout().replicas() * founding.layout().kernelsPerNode();
+        Machine machine = new Machine(
+                List.<Loop>copyOf(loops),
+                network,
+                folder.storage(),
+                LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
+                new SecureRandom().nextLong());
+        ClassLoader programs = loaderOf(config.programs());
+        node = Node.start(config.name(), founding, config.tuning(), machine, map -> opener(map, programs), _ -> {});
+        try {
+            port = network.listen(config.listen(), loops.getFirst(), node);
+        } catch (RuntimeException e) {
+            stopNode();
+            throw e;
+        }
+    }
+
+    /** Returns once the node is listening. Throws, with a message for an operator, if it cannot. */
+    public static NodeProcess start(NodeConfig config) {
+        NodeConfig.TlsFiles files = config.tls();
+        Tls tls = Tls.forNode(files.authority(), files.certificate(), files.key());
+        if (!tls.nodeName().equals(config.name())) {
+            throw new IllegalArgumentException("%s was issued for %s, and this node's name is %s"
+                    .formatted(files.certificate(), tls.nodeName(), config.name()));
+        }
+        Charter founding = config.founding();
+        String cluster = "%s (whose [cluster] settings have the fingerprint %016x)"
+                .formatted(founding.map().cluster(), founding.fingerprint());
+        DataFolder folder = DataFolder.open(config.data(), cluster, config.name());
+        try {
+            NodeProcess process = new NodeProcess(config, tls, folder);
+            LOG.info(
+                    "Node {} of cluster {} is listening on {}, with its data in {}",
+                    config.name(),
+                    founding.map().cluster(),
+                    config.listen(),
+                    config.data());
+            return process;
+        } catch (RuntimeException e) {
+            folder.close();
+            throw e;
+        }
+    }
+
+    public Node node() {
+        return node;
+    }
+
+    /** Hands over what it leads, and closes its files. Nothing depends on this: a node may just as well be killed. */
+    @Override
+    public synchronized void close() {
+        if (!isClosed) {
+            isClosed = true;
+            LOG.info("Stopping");
+            stopNode();
+            port.close();
+            folder.close();
+            LOG.info("Stopped");
+        }
+    }
+
+    private void stopNode() {
+        CountDownLatch stopped = new CountDownLatch(1);
+        node.stop(stopped::countDown);
+        try {
+            if (!stopped.await(STOP_SECONDS, TimeUnit.SECONDS)) {
+                LOG.warn("The replicas did not close within {} seconds", STOP_SECONDS);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        loops.forEach(NettyLoop::close);
+    }
+
+    private static KernelOpener opener(Topology topology, ClassLoader programs) {
+        VatRuntime runtime = new VatRuntime(topology, programs);
+        return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id), settings);
+    }
+
+    private static ClassLoader loaderOf(List<Path> jars) {
+        ClassLoader own = NodeProcess.class.getClassLoader();
+        URL[] urls = new URL[jars.size()];
+        try {
+            for (int i = 0; i < urls.length; i++) {
+                urls[i] = jars.get(i).toUri().toURL();
+            }
+        } catch (MalformedURLException e) {
+            throw new UncheckedIOException(e);
+        }
+        return jars.isEmpty() ? own : new URLClassLoader("programs", urls, own);
+    }
+}

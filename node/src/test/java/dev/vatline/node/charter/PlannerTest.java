@@ -1,0 +1,221 @@
+package dev.vatline.node.charter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.runtime.Grant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** The charter's rules, with nodes that check in every second and moves that take a second. */
+class PlannerTest {
+    private static final int DEAD_AFTER_SECONDS = 20;
+
+    private final Set<String> down = new HashSet<>();
+    private Charter charter;
+    private Roll roll;
+    private long nowMillis;
+
+    @Test
+    void leavesAFoundingAlone() {
+        found(new Layout(3, Placement.REGION, 2), 5);
+        run(60);
+
+        assertThat(charter.version()).isEqualTo(1);
+        assertThat(Charter.decode(charter.encode())).isEqualTo(charter);
+    }
+
+    @Test
+    void rebuildsADeadNodesReplicasAndGivesThemBackWhenItReturns() {
+        found(new Layout(3, Placement.REGION, 2), 5);
+        down.add("eu-0");
+        run(DEAD_AFTER_SECONDS - 1);
+        assertThat(charter.version()).isEqualTo(1);
+
+        run(20);
+        assertThat(charter.seats()).noneMatch(seat -> seat.holders().contains(0));
+
+        down.clear();
+        run(30);
+        assertEven();
+    }
+
+    @Test
+    void movesNothingWhenARegionIsCutOffAndReturnsNodeByNode() {
+        found(new Layout(3, Placement.REGION, 1), 7);
+        charter.map().nodes().stream()
+                .filter(node -> node.region().equals("us"))
+                .forEach(node -> down.add(node.name()));
+        run(10 * DEAD_AFTER_SECONDS);
+        for (String name : List.copyOf(down)) {
+            down.remove(name);
+            run(1);
+        }
+
+        assertThat(charter.version()).isEqualTo(1);
+    }
+
+    @Test
+    void givesANewRegionKernelsOnceItHasEnoughNodes() throws Exception {
+        found(new Layout(3, Placement.REGION, 1), 3);
+        for (int i = 0; i < 3; i++) {
+            assertThat(charter.map().regions()).doesNotContain("mars");
+            amend(new Amendment.Add("mars-" + i, "mars", new Address("mars", i + 1)));
+            run(5);
+        }
+
+        assertThat(charter.map().kernels()).hasSize(12);
+        assertThat(charter.map().directoryKernels()).isEqualTo(9);
+        assertEven();
+    }
+
+    @Test
+    void refusesWhatIsNotSafe() {
+        found(new Layout(3, Placement.REGION, 1), 3);
+        Address fresh = new Address("new", 1);
+        assertRefused(new Amendment.Drain("eu-0"), "add a node there first");
+        assertRefused(new Amendment.Drain("nobody"), "no node named nobody");
+        assertRefused(new Amendment.Replace("eu-0", "eu-9", fresh), "was heard from moments ago");
+        assertRefused(new Amendment.Add("eu-0", "eu", fresh), "another node named eu-0");
+        assertRefused(new Amendment.Add("eu-9", "eu", new Address("eu", 1)), "is the address of eu-0");
+        assertRefused(new Amendment.Add("eu 9\n", "eu", fresh), "a node's name must be");
+        assertRefused(new Amendment.Revoke(Founding.ADMIN), "the last token that can administer");
+        assertRefused(
+                new Amendment.Issue(new Token(Founding.ADMIN, Tokens.digest("other"), Grant.everything("x"))),
+                "already a token named admin");
+
+        down.addAll(List.of("eu-0", "eu-1"));
+        run(10);
+        assertRefused(new Amendment.Replace("eu-0", "eu-9", fresh), "most replicas of kernel 0 are down");
+    }
+
+    @Test
+    void neverGivesUpTheOnlyCopy() {
+        found(new Layout(1, Placement.REGION, 1), 4);
+        down.add("us-1");
+        run(5 * DEAD_AFTER_SECONDS);
+
+        assertThat(charter.version()).isEqualTo(1);
+        assertRefused(new Amendment.Drain("us-1"), "nothing safe to copy");
+    }
+
+    @Test
+    void endsEvenAndWithinItsPlacementAfterAnyChanges() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            Placement placement = random.nextBoolean() ? Placement.REGION : Placement.SPREAD;
+            found(new Layout(random.nextInt(4) == 0 ? 1 : 3, placement, 1 + random.nextInt(3)), 3 + random.nextInt(4));
+            for (int change = 0; change < 10; change++) {
+                changeAtRandom(random, "new-" + change);
+                run(random.nextInt(2 * DEAD_AFTER_SECONDS));
+            }
+            down.clear();
+            run(100);
+            long version = charter.version();
+            run(10);
+
+            assertThat(charter.version()).as("seed %d comes to rest", seed).isEqualTo(version);
+            assertThat(charter.map().nodes()).noneMatch(node -> node.standing() == Standing.DRAINING);
+            charter.map().kernels().forEach(this::assertPlaced);
+            assertEven();
+        }
+    }
+
+    private void changeAtRandom(Random random, String newName) {
+        Member node = charter.map().node(random.nextInt(charter.map().nodes().size()));
+        try {
+            switch (random.nextInt(5)) {
+                case 0 -> amend(new Amendment.Add(newName, node.region(), new Address(newName, 1)));
+                case 1 -> amend(new Amendment.Drain(node.name()));
+                case 2 -> amend(new Amendment.Replace(node.name(), newName, new Address(newName, 1)));
+                case 3 -> down.add(node.name());
+                default -> down.clear();
+            }
+        } catch (Amender.Objection objection) {
+            assertThat(objection).message().isNotBlank();
+        }
+    }
+
+    private void assertPlaced(Seat seat) {
+        List<String> regions = seat.replicas().stream()
+                .map(node -> charter.map().node(node).region())
+                .toList();
+        assertThat(seat.leaving()).isEmpty();
+        assertThat(seat.replicas())
+                .doesNotHaveDuplicates()
+                .hasSize(charter.layout().replicas());
+        assertThat(regions.getFirst()).isEqualTo(seat.region());
+        assertThat(Set.copyOf(regions)).hasSize(charter.layout().placement() == Placement.REGION ? 1 : regions.size());
+    }
+
+    private void assertEven() {
+        for (String region : charter.map().regions()) {
+            assertThat(spread(region, false)).as("replicas in %s", region).isLessThanOrEqualTo(1);
+            assertThat(spread(region, true)).as("leaders in %s", region).isLessThanOrEqualTo(1);
+        }
+    }
+
+    private int spread(String region, boolean ofLeaders) {
+        IntSummaryStatistics counts = charter.map().nodes().stream()
+                .filter(node -> node.region().equals(region) && node.standing() == Standing.ACTIVE)
+                .mapToInt(node -> count(seat -> ofLeaders
+                        ? seat.replicas().getFirst() == node.id()
+                        : seat.replicas().contains(node.id())))
+                .summaryStatistics();
+        return counts.getMax() - counts.getMin();
+    }
+
+    private int count(Predicate<Seat> test) {
+        return (int) charter.map().kernels().stream().filter(test).count();
+    }
+
+    private void assertRefused(Amendment amendment, String reason) {
+        assertThatThrownBy(() -> amend(amendment)).hasMessageContaining(reason);
+    }
+
+    private void amend(Amendment amendment) throws Amender.Objection {
+        charter = Amender.amend(charter, amendment, roll);
+    }
+
+    private void found(Layout layout, int nodesPerRegion) {
+        List<Founding.Founder> founders = new ArrayList<>();
+        for (String region : List.of("eu", "us", "asia")) {
+            for (int i = 0; i < nodesPerRegion; i++) {
+                founders.add(new Founding.Founder(region + "-" + i, region, new Address(region, i + 1)));
+            }
+        }
+        charter = Founding.charter("test", layout, Tokens.digest("secret"), founders);
+        roll = new Roll(nowMillis, 1000, DEAD_AFTER_SECONDS * 1000L);
+        run(1);
+    }
+
+    private void run(int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            nowMillis += 1000;
+            charter.map().nodes().stream()
+                    .filter(node -> node.standing() != Standing.REMOVED && !down.contains(node.name()))
+                    .forEach(node -> roll.heard(node.id(), nowMillis));
+            roll.advance(charter.map(), nowMillis);
+            Draft draft = new Draft(charter);
+            for (Seat seat : charter.seats()) {
+                if (seat.replicas().stream().allMatch(roll::isPresent)) {
+                    draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));
+                }
+            }
+            Planner.step(draft, roll);
+            charter = draft.finish();
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.vatline.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.platform.Address;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigFileTest {
+    private static final String SAMPLE = """
+            name = "eu-2"
+            data = "data"
+
+            [tls]
+            authority = "some.pem"
+            certificate = "some.pem"
+            key = "some.pem"
+
+            [cluster]
+            name = "tidewater"
+            replicas = 3
+            admin_token_sha256 = "%s"
+            nodes = [
+              { name = "eu-1", region = "eu", address = "10.0.0.1:7400" },
+              { name = "eu-2", region = "eu", address = "10.0.0.2:7400" },
+              { name = "eu-3", region = "eu", address = "10.0.0.3:7400" },
+            ]
+
+            [tuning]
+            dead_after = "5m"
+            """.formatted("ab".repeat(32));
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void writeCertificate() throws IOException {
+        Files.writeString(folder.resolve("some.pem"), "");
+    }
+
+    @Test
+    void fillsInDefaultsAndResolvesPathsBesideTheFile() throws IOException {
+        NodeConfig config = read(SAMPLE);
+
+        assertThat(config.listen()).isEqualTo(new Address("10.0.0.2", 7400));
+        assertThat(config.region()).isEqualTo("eu");
+        assertThat(config.data()).isEqualTo(folder.resolve("data"));
+        assertThat(config.tuning().deadAfterMillis()).isEqualTo(300_000);
+        assertThat(config.founding().map().kernel(1).replicas()).containsExactly(1, 2, 0);
+    }
+
+    @Test
+    void readsAFileAsWindowsSavesIt() throws IOException {
+        assertThat(read("\uFEFF" + SAMPLE.replace("\n", "\r\n"))).isEqualTo(read(SAMPLE));
+    }
+
+    @Test
+    void givesEveryNodeOfAClusterTheSameFingerprint() throws IOException {
+        long fingerprint = read(SAMPLE).founding().fingerprint();
+        String joiner = SAMPLE.replaceFirst("name = \"eu-2\"", "name = \"eu-9\"\nregion = \"eu\"\nlisten = \"h:1\"");
+
+        assertThat(read(joiner).founding().fingerprint()).isEqualTo(fingerprint);
+        assertThat(read(SAMPLE.replace("abab", "cdcd")).founding().fingerprint())
+                .isNotEqualTo(fingerprint);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
+            replicas = 3       | replica = 3             | :11: cluster.replica is not a setting
+            replicas = 3       | replicas = "3"          | :11: cluster.replicas must be a whole number
+            replicas = 3       | replicas = 2            | :11: cluster.replicas must be 1 or 3
+            replicas = 3       | placement = "far"       | :11: cluster.placement must be "region" or "spread"
+            replicas = 3       | placement = "spread"    | :13: cluster.nodes cannot hold this cluster
+            replicas = 3       | replicas = = 3          | :11: this is not valid TOML
+            10.0.0.3:7400      | 10.0.0.3                | :16: cluster.nodes.address must be "host:port"
+            10.0.0.3:7400      | 10.0.0.1:7400           | :16: cluster.nodes.address is that of an earlier node
+            "eu-3", region = "eu", | "eu-3",             | :16: cluster.nodes.region is missing
+            "eu-3", region = "eu"  | "eu-3", region = "us" | 3 replicas need 3 nodes in each region
+            "5m"               | 300                     | :20: tuning.dead_after must be a time in quotes
+            key = "some.pem"   | key = "other.pem"       | :7: tls.key names
+            key = "some.pem"   | ~~                      | :4: tls.key is missing
+            data = "data"      | ~~                      | data is missing
+            data = "data"      | Data = "data"           | :2: Data is not a setting
+            "eu-2", region     | "eu-4", region          | :1: name is not among cluster.nodes
+            "tidewater"        | "tide water"            | :10: cluster.name must be 1 to 63 letters
+            """)
+    void namesTheKeyAndLineOfAMistake(String right, String wrong, String message) {
+        assertThatThrownBy(() -> read(SAMPLE.replace(right, wrong)))
+                .isInstanceOf(ConfigException.class)
+                .hasMessageContaining("node.toml")
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void doesNotEchoASecretThatWasPastedInPlaceOfItsDigest() {
+        assertThatThrownBy(() -> read(SAMPLE.replace("ab".repeat(32), "vat_secret")))
+                .hasMessageContaining(":12: cluster.admin_token_sha256 must be")
+                .hasMessageNotContaining("vat_secret");
+    }
+
+    @Test
+    void namesAnEncodingThatIsNotUtf8() throws IOException {
+        Path file = Files.writeString(folder.resolve("node.toml"), SAMPLE, StandardCharsets.UTF_16);
+
+        assertThatThrownBy(() -> ConfigFile.read(file)).hasMessageContaining("is not UTF-8");
+    }
+
+    @Test
+    void refusesNestingWithoutEnd() {
+        assertThatThrownBy(() -> read("name = " + "[".repeat(100_000))).isInstanceOf(ConfigException.class);
+    }
+
+    private NodeConfig read(String text) throws IOException {
+        return ConfigFile.read(Files.writeString(folder.resolve("node.toml"), text));
+    }
+}
