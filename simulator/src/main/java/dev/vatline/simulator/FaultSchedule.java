@@ -1,0 +1,196 @@
+package dev.vatline.simulator;
+
+import dev.vatline.simulator.machine.SimulatedDisk;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.simulator.network.Weather;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Random faults, which overlap, until the world {@linkplain World#heal heals}. It stays within what the system promises
+ * to survive: synced data is lost only where there are three replicas, and only on one node until that has caught up.
+ */
+public final class FaultSchedule {
+    private static final Duration SHORTEST = Duration.ofMillis(5);
+    private static final Duration LONGEST = Duration.ofSeconds(15);
+    private static final Duration LONGEST_FREEZE = Duration.ofSeconds(30);
+    private static final long MAX_CLOCK_JUMP_MILLIS = 60_000;
+    private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
+
+    private final World world;
+    private final SimulatedNetwork network;
+    private final List<Fault> kinds;
+    private final Duration meanGap;
+    private final RandomGenerator random;
+    private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
+    private @Nullable SimulatedNode damaged;
+    private boolean isDamagePending;
+    private boolean isStopped;
+
+    FaultSchedule(World world, Set<Fault> kinds, boolean isReplicated, Duration meanGap) {
+        this.world = world;
+        this.network = world.network();
+        this.kinds = kinds.stream()
+                .filter(kind -> isReplicated || !kind.losesData())
+                .sorted()
+                .toList();
+        this.meanGap = meanGap;
+        this.random = world.random();
+        if (!this.kinds.isEmpty()) {
+            scheduleNext();
+        }
+    }
+
+    /** How many faults there have been. */
+    public int count() {
+        return counts.values().stream().mapToInt(Integer::intValue).sum();
+    }
+
+    public int count(Fault kind) {
+        return counts.getOrDefault(kind, 0);
+    }
+
+    void stop() {
+        isStopped = true;
+    }
+
+    private void scheduleNext() {
+        unlessStopped(Duration.ofNanos(random.nextLong(2 * meanGap.toNanos()) + 1), () -> {
+            Fault kind = pick(kinds);
+            SimulatedNode node = pick(world.nodes());
+            if (node.isUp() && (!kind.losesData() || mayLoseData())) {
+                counts.merge(kind, 1, Integer::sum);
+                inject(kind, node);
+            }
+            scheduleNext();
+        });
+    }
+
+    private boolean mayLoseData() {
+        return !isDamagePending && (damaged == null || damaged.hasCaughtUp());
+    }
+
+    private void inject(Fault kind, SimulatedNode node) {
+        switch (kind) {
+            case WEATHER -> storm();
+            case RESET -> reset(pick(world.hosts()));
+            case PARTITION -> split("and", network::partition);
+            case ONE_WAY_PARTITION -> split("to", network::block);
+            case FREEZE -> freeze(pick(world.hosts()), node.host());
+            case PAUSE -> during(node::pause, node::resume);
+            case CLOCK_JUMP -> {
+                Duration jump = Duration.ofMillis(random.nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS));
+                during(() -> node.setClockError(jump), () -> node.setClockError(Duration.ZERO));
+            }
+            case CRASH -> during(node::crash, node::restart);
+            case POWER_LOSS ->
+                node.losePowerAtWrite(1 + random.nextInt(MAX_WRITES_BEFORE_POWER_LOSS), () -> later(node::restart));
+            case BLACKOUT -> {
+                world.losePower();
+                world.nodes().forEach(each -> later(each::restart));
+            }
+            case FULL_DISK -> during(() -> node.fillDisk(true), () -> node.fillDisk(false));
+            case FAILED_SYNC -> during(() -> node.failSyncs(true), () -> node.failSyncs(false));
+            case DESTROY -> damage(node, SimulatedNode::destroy);
+            case CORRUPT -> damage(node, SimulatedNode::corruptDisk);
+            case OLD_DISK -> {
+                SimulatedDisk.Image image = node.saveDisk();
+                isDamagePending = true;
+                later(() -> damage(node, _ -> node.restoreDisk(image)));
+            }
+        }
+    }
+
+    private void damage(SimulatedNode node, Consumer<SimulatedNode> harm) {
+        damaged = node;
+        isDamagePending = false;
+        during(() -> harm.accept(node), node::restart);
+    }
+
+    private void storm() {
+        Weather weather =
+                new Weather(Duration.ofMillis(random.nextInt(60)), oftenZero(0.2), oftenZero(0.3), oftenZero(0.3));
+        during(() -> setWeather(weather), () -> setWeather(Weather.CALM));
+    }
+
+    private void setWeather(Weather weather) {
+        world.trace().note(weather.equals(Weather.CALM) ? "the weather calms" : weather.toString());
+        network.setWeather(weather);
+    }
+
+    private void reset(Host host) {
+        world.trace().note("the connections of " + host + " are reset");
+        world.hosts().forEach(other -> network.reset(host, other));
+    }
+
+    private void split(String word, BiFunction<List<Host>, List<Host>, Cut> cutter) {
+        List<Host> rest = new ArrayList<>(world.hosts());
+        Collections.shuffle(rest, random);
+        String region = rest.getFirst().region();
+        List<Host> side = switch (random.nextInt(3)) {
+            case 0 -> List.of(rest.getFirst());
+            case 1 -> rest.stream().filter(host -> host.region().equals(region)).toList();
+            default -> List.copyOf(rest.subList(0, rest.size() / 2));
+        };
+        rest.removeAll(Set.copyOf(side));
+        if (random.nextBoolean()) {
+            cut("the route from " + side + " " + word + " the rest", cutter.apply(side, rest), LONGEST);
+        } else {
+            cut("the route from the rest " + word + " " + side, cutter.apply(rest, side), LONGEST);
+        }
+    }
+
+    private void freeze(Host from, Host to) {
+        cut("the frozen route from " + from + " to " + to, network.freeze(from, to), LONGEST_FREEZE);
+    }
+
+    private void cut(String what, Cut cut, Duration longest) {
+        world.trace().note(what + " is cut");
+        unlessStopped(upTo(longest), () -> {
+            world.trace().note(what + " is mended");
+            cut.mend();
+        });
+    }
+
+    private void during(Runnable start, Runnable end) {
+        start.run();
+        later(end);
+    }
+
+    private void later(Runnable task) {
+        unlessStopped(upTo(LONGEST), task);
+    }
+
+    private void unlessStopped(Duration delay, Runnable task) {
+        world.after(delay, () -> {
+            if (!isStopped) {
+                task.run();
+            }
+        });
+    }
+
+    /** Each factor of ten is as likely as any other. */
+    private Duration upTo(Duration longest) {
+        double ratio = (double) longest.toNanos() / SHORTEST.toNanos();
+        return Duration.ofNanos((long) (SHORTEST.toNanos() * StrictMath.pow(ratio, random.nextDouble())));
+    }
+
+    private double oftenZero(double most) {
+        return random.nextBoolean() ? 0 : Math.round(random.nextDouble(most) * 100) / 100.0;
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

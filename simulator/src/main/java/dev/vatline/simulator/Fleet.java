@@ -1,0 +1,146 @@
+package dev.vatline.simulator;
+
+import dev.vatline.client.ClientOptions;
+import dev.vatline.client.Waiter;
+import dev.vatline.kernel.Census;
+import dev.vatline.node.Node;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.node.charter.Founding.Founder;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.Peer;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** The machines of a world, and where its kernels are running. */
+final class Fleet {
+    private final Engine engine;
+    private final Calendar calendar;
+    private final SimulatedNetwork network;
+    private final NodeStarter starter;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<SimulatedClient> clients = new ArrayList<>();
+    private int operators;
+
+    Fleet(Plan plan, Engine engine, Calendar calendar) {
+        this.engine = engine;
+        this.calendar = calendar;
+        network = new SimulatedNetwork(engine.timeline(), engine.newRandom(), plan.delays, Node::isDatagram);
+        network.tap((_, _, packet) -> engine.trace().packet(packet));
+        List<Founder> founders = new ArrayList<>();
+        for (String region : plan.regions) {
+            for (int rank = 0; rank < plan.nodesPerRegion; rank++) {
+                String name = region + "-" + rank;
+                founders.add(new Founder(name, region, Host.addressOf(name)));
+            }
+        }
+        Layout layout = new Layout(plan.replicas, plan.placement, plan.kernelsPerNode);
+        Charter charter = Founding.charter("simulated", layout, Tokens.digest(World.TOKEN), founders);
+        starter = new NodeStarter(plan, charter, engine, calendar);
+        founders.forEach(founder -> addNode(founder.name(), founder.region()));
+    }
+
+    SimulatedNode addNode(String name, String region) {
+        Host host = network.addHost(name, region, new Peer.Node(name));
+        SimulatedNode node = new SimulatedNode(host, starter, engine.trace());
+        nodes.add(node);
+        return node;
+    }
+
+    SimulatedClient addClient(String name, String region, UnaryOperator<ClientOptions> change, Waiter waiter) {
+        ClientOptions options = change.apply(
+                ClientOptions.of(addressesIn(region), null, World.TOKEN).inRegion(region));
+        Host host = network.addHost(name, region, new Peer.Client());
+        SimulatedClient client = new SimulatedClient(host, options, engine, calendar, waiter);
+        clients.add(client);
+        return client;
+    }
+
+    AdminClient addOperator(String region) {
+        Host host = network.addHost("operator-" + operators++, region, new Peer.Client());
+        return new AdminClient(calendar.newProcess().newLoop(), host, addressesIn(region), World.TOKEN);
+    }
+
+    SimulatedNetwork network() {
+        return network;
+    }
+
+    List<SimulatedNode> nodes() {
+        return Collections.unmodifiableList(nodes);
+    }
+
+    List<SimulatedClient> clients() {
+        return Collections.unmodifiableList(clients);
+    }
+
+    SimulatedNode node(String name) {
+        return nodes.stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("there is no node " + name + " among " + nodes));
+    }
+
+    List<SimulatedNode> nodesIn(String region) {
+        List<SimulatedNode> found = nodes.stream()
+                .filter(node -> node.host().region().equals(region))
+                .toList();
+        if (found.isEmpty()) {
+            throw new IllegalArgumentException("there is no region " + region);
+        }
+        return found;
+    }
+
+    List<Integer> kernelIds() {
+        return IntStream.range(0, kernelCount()).boxed().toList();
+    }
+
+    List<KernelDriver> drivers() {
+        return nodes.stream().flatMap(node -> node.drivers().stream()).toList();
+    }
+
+    /** The kernels that no node runs, or that a deposed leader still does. */
+    List<Integer> leaderless() {
+        int[] leaders = new int[kernelCount()];
+        drivers().forEach(driver -> leaders[driver.id()]++);
+        return IntStream.range(0, leaders.length)
+                .filter(id -> leaders[id] != 1)
+                .boxed()
+                .toList();
+    }
+
+    SimulatedNode leaderOf(int kernel) {
+        return nodes.stream()
+                .filter(node -> node.drivers().stream().anyMatch(driver -> driver.id() == kernel))
+                .max((one, other) -> Integer.compare(one.term(kernel), other.term(kernel)))
+                .orElseThrow(() -> engine.failure("kernel " + kernel + " has no leader", null));
+    }
+
+    KernelDriver driver(int kernel) {
+        return leaderOf(kernel).drivers().stream()
+                .filter(driver -> driver.id() == kernel)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    Census census() {
+        return Censuses.sum(
+                drivers().stream().map(driver -> driver.kernel().census()).toList());
+    }
+
+    private List<Address> addressesIn(String region) {
+        return nodesIn(region).stream().map(node -> Host.addressOf(node.name())).toList();
+    }
+
+    private int kernelCount() {
+        return nodes.stream().mapToInt(SimulatedNode::kernelsKnown).max().orElseThrow();
+    }
+}

@@ -1,0 +1,63 @@
+package dev.vatline.simulator;
+
+import dev.vatline.node.KernelOpener;
+import dev.vatline.node.Machine;
+import dev.vatline.node.Node;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.Loop;
+import dev.vatline.runtime.Topology;
+import dev.vatline.runtime.VatRuntime;
+import dev.vatline.simulator.machine.SimulatedDisk;
+import dev.vatline.simulator.machine.SimulatedProcess;
+import dev.vatline.simulator.network.Host;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Puts the production node together from simulated parts. */
+final class NodeStarter {
+    private final Plan plan;
+    private final Charter founding;
+    private final Engine engine;
+    private final Calendar calendar;
+
+    NodeStarter(Plan plan, Charter founding, Engine engine, Calendar calendar) {
+        this.plan = plan;
+        this.founding = founding;
+        this.engine = engine;
+        this.calendar = calendar;
+    }
+
+    SimulatedDisk newDisk() {
+        SimulatedDisk disk = new SimulatedDisk(engine.newRandom());
+        disk.setSyncNanos(plan.fastestSync.toNanos(), plan.slowestSync.toNanos());
+        return disk;
+    }
+
+    SimulatedProcess newProcess(SimulatedDisk disk) {
+        return calendar.newProcess().using(disk);
+    }
+
+    Node start(Host host, SimulatedProcess process, SimulatedDisk disk) {
+        List<Loop> loops =
+                Stream.generate(process::newLoop).limit(plan.kernelsPerNode).toList();
+        Machine machine = new Machine(
+                loops, host, disk.storage(), plan.logTuning, engine.newRandom().nextLong());
+        Node node = Node.start(
+                host.name(),
+                founding,
+                plan.tuning,
+                machine,
+                topology -> opener(host, topology),
+                bug -> engine.abort("a kernel on " + host + " threw", bug));
+        host.listen(Host.addressOf(host.name()), loops.getFirst(), node);
+        return node;
+    }
+
+    private KernelOpener opener(Host host, Topology topology) {
+        VatRuntime runtime = new VatRuntime(topology, plan.programs);
+        return (id, rows, settings) -> {
+            engine.trace().note(host + " leads kernel " + id);
+            return plan.opener.open(id, rows, calendar.watch(runtime.programs(id)), settings);
+        };
+    }
+}

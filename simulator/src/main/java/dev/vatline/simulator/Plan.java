@@ -1,0 +1,133 @@
+package dev.vatline.simulator;
+
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.log.LogTuning;
+import dev.vatline.node.Tuning;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.simulator.network.Delays;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * What a {@link World} will be. Unless told otherwise: three nodes in each of east, west and south, which are 40 ms apart
+ * one way, with one kernel a node and three replicas of each.
+ */
+public final class Plan {
+    /** Stands in for {@link Kernel#open}. */
+    public interface Opener {
+        Kernel open(int id, Rows rows, Programs programs, Settings settings);
+    }
+
+    long seed = 1;
+    List<String> regions = List.of("east", "west", "south");
+    int nodesPerRegion = 3;
+    int replicas = 3;
+    int kernelsPerNode = 1;
+    Placement placement = Placement.REGION;
+    Delays delays = new Delays(Duration.ofNanos(100_000), Duration.ofMillis(40), 2);
+    Duration fastestSync = Duration.ofNanos(200_000);
+    Duration slowestSync = Duration.ofMillis(1);
+    Instant startTime = Instant.parse("2030-01-01T00:00:00Z");
+    Tuning tuning = Tuning.DEFAULT;
+    LogTuning logTuning = LogTuning.DEFAULT;
+    ClassLoader programs = Thread.currentThread().getContextClassLoader();
+    Opener opener = Kernel::open;
+
+    Plan() {}
+
+    /** Decides everything that is left to chance. */
+    public Plan seed(long value) {
+        seed = value;
+        return this;
+    }
+
+    public Plan regions(String... names) {
+        regions = List.of(names);
+        return this;
+    }
+
+    /** Nodes are named after their region: east-0, east-1 and so on. */
+    public Plan nodesPerRegion(int count) {
+        nodesPerRegion = count;
+        return this;
+    }
+
+    /** One or three. */
+    public Plan replicas(int count) {
+        replicas = count;
+        return this;
+    }
+
+    public Plan kernelsPerNode(int count) {
+        kernelsPerNode = count;
+        return this;
+    }
+
+    /** Puts each replica of a kernel in a different region. */
+    public Plan spreadReplicas() {
+        placement = Placement.SPREAD;
+        return this;
+    }
+
+    /** The one-way delays. A new connection first spends two round trips on its handshake. */
+    public Plan delays(Duration withinRegion, Duration betweenRegions) {
+        delays = new Delays(withinRegion, betweenRegions, delays.handshakeRoundTrips());
+        return this;
+    }
+
+    /** Each sync takes a time in this range. */
+    public Plan syncTimes(Duration fastest, Duration slowest) {
+        fastestSync = fastest;
+        slowestSync = slowest;
+        return this;
+    }
+
+    /** Makes syncs free, as computing always is. Every time is then a sum of network delays. */
+    public Plan instantDisks() {
+        return syncTimes(Duration.ZERO, Duration.ZERO);
+    }
+
+    /** What the wall clocks read when the nodes start. */
+    public Plan startingAt(Instant time) {
+        startTime = time;
+        return this;
+    }
+
+    public Plan settings(Settings settings) {
+        return tuning(tuning.with(settings));
+    }
+
+    public Plan tuning(Tuning value) {
+        tuning = value;
+        return this;
+    }
+
+    /** {@link LogTuning#TINY} brings checkpoints and snapshots into short runs. */
+    public Plan logTuning(LogTuning value) {
+        logTuning = value;
+        return this;
+    }
+
+    /** Where the classes of vats are found, if not by the thread's context class loader. */
+    public Plan programs(ClassLoader loader) {
+        programs = loader;
+        return this;
+    }
+
+    /** Opens kernels with this instead of {@link Kernel#open}, to watch or to sabotage them. */
+    public Plan wrapKernels(Opener value) {
+        opener = value;
+        return this;
+    }
+
+    /** Starts the nodes, and returns once every kernel has a leader. */
+    public World start() {
+        World world = new World(this);
+        world.awaitLeaders();
+        return world;
+    }
+}

@@ -1,0 +1,232 @@
+package dev.vatline.simulator;
+
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.node.Node;
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.simulator.machine.SimulatedDisk;
+import dev.vatline.simulator.machine.SimulatedProcess;
+import dev.vatline.simulator.network.Host;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One machine of the cluster, and what can be done to it. A node that goes down stays down until it is restarted. */
+public final class SimulatedNode {
+    private final Host host;
+    private final NodeStarter starter;
+    private final Trace trace;
+    private final SimulatedDisk disk;
+    private SimulatedProcess process;
+    private @Nullable Node node;
+    private long clockErrorMillis;
+    private int kernelsKnown;
+
+    SimulatedNode(Host host, NodeStarter starter, Trace trace) {
+        this.host = host;
+        this.starter = starter;
+        this.trace = trace;
+        disk = starter.newDisk();
+        process = starter.newProcess(disk);
+        boot();
+    }
+
+    public String name() {
+        return host.name();
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    public SimulatedDisk disk() {
+        return disk;
+    }
+
+    /** A paused node is up. */
+    public boolean isUp() {
+        return !process.isDead();
+    }
+
+    /** Kills the process. What it wrote stays, synced or not, and its peers see its connections close. */
+    public void crash() {
+        exit("crashes");
+    }
+
+    /** Begins a clean stop, which hands over what it leads. It is down once that has ended. */
+    public void stop() {
+        if (node != null) {
+            note("is told to stop");
+            Node stopping = node;
+            process.newLoop().execute(() -> stopping.stop(() -> exit("has stopped")));
+        }
+    }
+
+    /** Unsynced writes are lost or torn, and its peers hear nothing. */
+    public void losePower() {
+        note("loses power");
+        kill();
+        host.powerOff();
+        disk.losePower();
+    }
+
+    /** {@linkplain #crash Crashes} just before its {@code count}th write or sync from now, and then runs a task. */
+    public void crashAtWrite(long count, Runnable then) {
+        disk.crashAtWrite(count, () -> {
+            crash();
+            then.run();
+        });
+    }
+
+    /** {@linkplain #losePower Loses power} just before its {@code count}th write or sync, and then runs a task. */
+    public void losePowerAtWrite(long count, Runnable then) {
+        disk.crashAtWrite(count, () -> {
+            losePower();
+            then.run();
+        });
+    }
+
+    /** Starts a new process on the same disk, unless one is running. */
+    public void restart() {
+        if (!isUp()) {
+            note("restarts");
+            host.powerOn();
+            process = starter.newProcess(disk);
+            process.jumpWall(clockErrorMillis);
+            boot();
+        }
+    }
+
+    /** Stops the process where it is, as a long collection would. Its clocks go on. */
+    public void pause() {
+        note("is paused");
+        process.pause();
+    }
+
+    public void resume() {
+        if (process.isPaused()) {
+            note("resumes");
+            process.resume();
+        }
+    }
+
+    /** Makes its wall clock jump to being this far ahead, or behind if negative. */
+    public void setClockError(Duration error) {
+        if (error.toMillis() != clockErrorMillis) {
+            note("has a clock that is off by " + error.toMillis() + " ms");
+            process.jumpWall(error.toMillis() - clockErrorMillis);
+            clockErrorMillis = error.toMillis();
+        }
+    }
+
+    /** Loses power and everything on its disk. */
+    public void destroy() {
+        losePower();
+        note("loses its disk");
+        disk.erase();
+    }
+
+    public SimulatedDisk.Image saveDisk() {
+        note("has its disk copied");
+        return disk.copy();
+    }
+
+    /** Loses power, and gets an earlier copy of its disk. */
+    public void restoreDisk(SimulatedDisk.Image image) {
+        losePower();
+        note("gets an old disk");
+        disk.restore(image);
+    }
+
+    /** Loses power, and has one of its files damaged. */
+    public void corruptDisk() {
+        losePower();
+        note("has its disk damaged");
+        disk.corrupt();
+    }
+
+    public void fillDisk(boolean isFull) {
+        note(isFull ? "has a full disk" : "has room on its disk");
+        disk.setFull(isFull);
+    }
+
+    public void failSyncs(boolean isFailing) {
+        note(isFailing ? "fails its syncs" : "can sync again");
+        disk.failSyncs(isFailing);
+    }
+
+    /** What it would tell an operator of its replicas. Empty while it is down. */
+    public List<ReplicaReport> replicas() {
+        return node == null ? List.of() : node.replicas();
+    }
+
+    /** Whether it is up, and each of its replicas can be relied on for all that it ever acknowledged. */
+    public boolean hasCaughtUp() {
+        List<ReplicaReport> replicas = replicas();
+        return !replicas.isEmpty()
+                && replicas.stream().allMatch(each -> each.role() == Role.FOLLOWER || each.role() == Role.LEADER);
+    }
+
+    @Override
+    public String toString() {
+        return name();
+    }
+
+    void heal() {
+        disk.cancelCrash();
+        disk.setFull(false);
+        disk.failSyncs(false);
+        setClockError(Duration.ZERO);
+        resume();
+        restart();
+    }
+
+    List<KernelDriver> drivers() {
+        return node == null ? List.of() : node.drivers();
+    }
+
+    int term(int kernel) {
+        return replicas().stream()
+                .filter(replica -> replica.group() == kernel)
+                .mapToInt(ReplicaReport::term)
+                .sum();
+    }
+
+    /** How many batches its kernels have appended. */
+    long commits() {
+        return replicas().stream()
+                .filter(replica -> replica.group() != Charter.KEEPERS)
+                .mapToLong(ReplicaReport::commits)
+                .sum();
+    }
+
+    int kernelsKnown() {
+        if (node != null) {
+            kernelsKnown = Math.max(kernelsKnown, node.charter().map().kernels().size());
+        }
+        return kernelsKnown;
+    }
+
+    private void boot() {
+        process.run(() -> node = starter.start(host, process, disk));
+    }
+
+    private void exit(String how) {
+        if (isUp()) {
+            note(how);
+            kill();
+            host.processDied();
+        }
+    }
+
+    private void kill() {
+        kernelsKnown();
+        process.kill();
+        node = null;
+    }
+
+    private void note(String what) {
+        trace.note(name() + " " + what);
+    }
+}

@@ -1,0 +1,260 @@
+package dev.vatline.simulator;
+
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A whole cluster and its clients in the calling thread, on a simulated clock, network and disks. Everything else is the
+ * production code. A seed reproduces a run exactly.
+ *
+ * {@snippet :
+ * World world = World.plan().start();
+ * Client client = world.client("east");
+ * Bank bank = client.create("bank", Bank.class, Blueprint.of(Branch.class).inRegion("west"));
+ * Promise<Long> balance = bank.open("ann").deposit(500);
+ * world.node("west-0").crash();
+ * assertEquals(500, client.await(balance));
+ * }
+ *
+ * <p>Time passes only while a method of the world or of a client waits. If a node or a client throws, or a wait lasts ten
+ * simulated minutes, that method throws a {@link SimulationFailure}.
+ */
+public final class World {
+    /** The token that this world's clients show. It has every right. */
+    public static final String TOKEN = "simulated";
+
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    private final Engine engine;
+    private final Calendar calendar;
+    private final Fleet fleet;
+    private final boolean isReplicated;
+    private final List<FaultSchedule> schedules = new ArrayList<>();
+
+    World(Plan plan) {
+        engine = new Engine(plan.seed);
+        calendar = new Calendar(engine, plan.startTime);
+        fleet = new Fleet(plan, engine, calendar);
+        isReplicated = plan.replicas > 1;
+    }
+
+    public static Plan plan() {
+        return new Plan();
+    }
+
+    /** A new client in a region, with every right. */
+    public Client client(String region) {
+        return clientProcess("client-" + fleet.clients().size(), region).client();
+    }
+
+    /** A new client that can be crashed and cut off. */
+    public SimulatedClient clientProcess(String name, String region) {
+        return clientProcess(name, region, UnaryOperator.identity());
+    }
+
+    /** The same with other options, such as a lasting session. */
+    public SimulatedClient clientProcess(String name, String region, UnaryOperator<ClientOptions> options) {
+        return fleet.addClient(name, region, options, this::runUntil);
+    }
+
+    /** A new operator in a region. */
+    public AdminClient operator(String region) {
+        return fleet.addOperator(region);
+    }
+
+    /** Runs until the future is complete, and gives its value. */
+    public <T> T await(CompletableFuture<T> future) {
+        runUntil(future::isDone);
+        return future.join();
+    }
+
+    public void run(Duration time) {
+        engine.run(time.toNanos());
+    }
+
+    /** Stops at the very event that makes the condition true. */
+    public void runUntil(BooleanSupplier condition) {
+        if (!runUntil(condition, PATIENCE)) {
+            throw failure("waited for ten simulated minutes in vain; the tables have " + census());
+        }
+    }
+
+    /** Returns false if the time ran out first. */
+    public boolean runUntil(BooleanSupplier condition, Duration limit) {
+        return engine.runUntil(condition, limit.toNanos());
+    }
+
+    /** Runs a task inside the simulation, later. It cannot wait. */
+    public void after(Duration delay, Runnable task) {
+        engine.timeline().after(delay.toNanos(), task);
+    }
+
+    /** Runs until every kernel has a leader, and all that was sent has gone as far as it can without a timer. */
+    public void settle() {
+        new Quiet(engine, fleet).await(PATIENCE).ifPresent(stir -> {
+            throw failure("not quiet after ten simulated minutes: " + stir);
+        });
+    }
+
+    /** Passes a long time cheaply. Timers run in order, each at its time. */
+    public void skip(Duration time) {
+        trace().note("skipping " + time);
+        calendar.skip(time, () -> new Quiet(engine, fleet).await(Quiet.BRIEF_LIMIT));
+    }
+
+    /** What a sound wall clock reads. */
+    public Instant now() {
+        return Instant.ofEpochMilli(calendar.nowMillis());
+    }
+
+    /** The steady clock, which leaves out what was {@linkplain #skip skipped}. */
+    public long nowNanos() {
+        return engine.timeline().nowNanos();
+    }
+
+    /** In order of their numbers. Kernel {@code k} is normally led by node {@code k / kernelsPerNode}. */
+    public List<SimulatedNode> nodes() {
+        return fleet.nodes();
+    }
+
+    /** Starts a node that is not a founder. It holds nothing until an operator's request adds it to the cluster. */
+    public SimulatedNode startNode(String name, String region) {
+        return fleet.addNode(name, region);
+    }
+
+    public SimulatedNode node(String name) {
+        return fleet.node(name);
+    }
+
+    public List<SimulatedNode> nodesIn(String region) {
+        return fleet.nodesIn(region);
+    }
+
+    /** The machines of all nodes and clients. */
+    public List<Host> hosts() {
+        return Stream.concat(
+                        nodes().stream().map(SimulatedNode::host),
+                        fleet.clients().stream().map(SimulatedClient::host))
+                .toList();
+    }
+
+    public SimulatedNetwork network() {
+        return fleet.network();
+    }
+
+    /** Cuts a region's nodes and clients off from all others. */
+    public Cut isolate(String region) {
+        fleet.nodesIn(region);
+        trace().note(region + " is cut off");
+        List<Host> inside =
+                hosts().stream().filter(host -> host.region().equals(region)).toList();
+        List<Host> outside =
+                hosts().stream().filter(host -> !inside.contains(host)).toList();
+        return network().partition(inside, outside);
+    }
+
+    /** Cuts the power of every node at once. */
+    public void losePower() {
+        nodes().forEach(SimulatedNode::losePower);
+    }
+
+    /** Starts random faults, about one in each {@code meanGap}. */
+    public FaultSchedule injectFaults(Set<Fault> kinds, Duration meanGap) {
+        FaultSchedule schedule = new FaultSchedule(this, kinds, isReplicated, meanGap);
+        schedules.add(schedule);
+        return schedule;
+    }
+
+    /** Ends every fault, and restarts the nodes that are down. What a disk has lost stays lost. */
+    public void heal() {
+        trace().note("everything heals");
+        schedules.forEach(FaultSchedule::stop);
+        schedules.clear();
+        network().heal();
+        nodes().forEach(SimulatedNode::heal);
+    }
+
+    public List<Integer> kernelIds() {
+        return fleet.kernelIds();
+    }
+
+    /** The node that leads a kernel. It fails if there is none. */
+    public SimulatedNode leaderOf(int kernel) {
+        return fleet.leaderOf(kernel);
+    }
+
+    /** The node that runs a named vat now. This waits until the world is {@linkplain #settle quiet}. */
+    public SimulatedNode nodeOf(String vat) {
+        settle();
+        try (Client client = client(nodes().getFirst().host().region())) {
+            return client.await(client.list(vat, "", 1)).stream()
+                    .filter(entry -> entry.name().equals(vat))
+                    .map(entry -> leaderOf(entry.kernel()))
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException("there is no vat named " + vat));
+        }
+    }
+
+    /** For reading only. */
+    public Kernel kernel(int id) {
+        return fleet.driver(id).kernel();
+    }
+
+    /** For reading only. */
+    public Rows rows(int kernel) {
+        return fleet.driver(kernel).rows();
+    }
+
+    /** The sum over the kernels that have a leader. */
+    public Census census() {
+        return fleet.census();
+    }
+
+    /** {@linkplain #settle Settles}, and fails if any kernel has an entry for a promise, or a message that waits. */
+    public void assertTablesEmpty() {
+        settle();
+        for (int id : kernelIds()) {
+            Census census = kernel(id).census();
+            if (census.promiseEntries() != 0 || census.anomalies() != 0) {
+                throw failure("the tables of kernel " + id + " are not empty: " + census);
+            }
+        }
+    }
+
+    /** A source of randomness that follows from the seed. */
+    public SplittableRandom random() {
+        return engine.newRandom();
+    }
+
+    public Trace trace() {
+        return engine.trace();
+    }
+
+    /** An error to throw, with the seed and the end of the trace. */
+    public SimulationFailure failure(String problem) {
+        return engine.failure(problem, null);
+    }
+
+    void awaitLeaders() {
+        if (!engine.pollUntil(() -> fleet.leaderless().isEmpty(), Duration.ofMillis(10), PATIENCE)) {
+            throw failure("kernels " + fleet.leaderless() + " found no leader");
+        }
+    }
+}
