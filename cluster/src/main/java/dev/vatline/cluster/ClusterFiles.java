@@ -1,5 +1,6 @@
 package dev.vatline.cluster;
 
+import dev.vatline.node.access.Tokens;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.inject.ConditionsFile;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +75,7 @@ record ClusterFiles(Path folder) {
         for (Party node : nodes.values()) {
             authority.issue(node.name(), List.of("localhost", Ports.HOST), node(node.name()), now);
         }
-        PrivateFiles.create(tokenFile(), "vat_" + java.util.UUID.randomUUID() + "\n");
+        PrivateFiles.create(tokenFile(), Tokens.generate(new SecureRandom()) + "\n");
         configure(plan, nodes);
         Files.writeString(folder.resolve("shape"), FORMAT + plan.shapeLine() + "\n");
     }
@@ -139,18 +141,8 @@ record ClusterFiles(Path folder) {
                         plan.replicas(),
                         plan.isSpread() ? "spread" : "region",
                         plan.kernelsPerNode(),
-                        digest(token()),
+                        Tokens.digest(token()),
                         members);
-    }
-
-    private static String digest(String token) {
-        try {
-            return java.util.HexFormat.of()
-                    .formatHex(java.security.MessageDigest.getInstance("SHA-256")
-                            .digest(token.getBytes(java.nio.charset.StandardCharsets.UTF_8)));
-        } catch (java.security.NoSuchAlgorithmException e) {
-            throw new AssertionError(e);
-        }
     }
 
     /** TOML and Java's argument files quote in the same way. */

@@ -1,6 +1,8 @@
 package dev.vatline.cluster;
 
 import dev.vatline.client.ClientOptions;
+import dev.vatline.kernel.Census;
+import dev.vatline.node.admin.Health;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.inject.Conditions;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Node processes on this machine, with real sockets, TLS and disks. They listen on loopback only.
@@ -40,7 +43,8 @@ public final class LocalCluster implements AutoCloseable {
     private final List<LocalNode> nodes;
     private final boolean temporary;
     private final Thread shutdownHook = new Thread(this::close, "stop-cluster");
-    private final Health health;
+    private @Nullable Inspector inspector;
+    private boolean keepFiles = System.getenv("VATLINE_KEEP") != null;
     private boolean closed;
 
     private LocalCluster(ClusterFiles files, boolean temporary) {
@@ -49,7 +53,6 @@ public final class LocalCluster implements AutoCloseable {
         this.nodes = ConditionsFile.read(files.conditions()).nodes().entrySet().stream()
                 .map(node -> new LocalNode(files, node.getValue(), node.getKey(), temporary))
                 .toList();
-        this.health = new Health(nodes, files);
     }
 
     /**
@@ -157,7 +160,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** For an operator: every node's address, and no injected conditions. */
     public ClientOptions operatorOptions() {
-        return health.operatorOptions();
+        return ClientOptions.of(nodes.stream().map(LocalNode::address).toList(), files.authority(), files.token());
     }
 
     public Conditions conditions() {
@@ -186,33 +189,42 @@ public final class LocalCluster implements AutoCloseable {
         int atOnce = Math.max(9, Runtime.getRuntime().availableProcessors());
         for (int index = 0; index < stopped.size(); index++) {
             if (index >= atOnce) {
-                awaitListening(stopped.get(index - atOnce));
+                stopped.get(index - atOnce).awaitListening();
                 if (index % atOnce == 0) {
                     progress.accept("started " + index + " of " + stopped.size() + " nodes");
                 }
             }
             stopped.get(index).start();
         }
-        health.awaitServing(nodes, START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size())));
+        awaitHealthy(START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size())));
     }
 
-    /** Waits until every kernel has a leader and every running node has caught up, or throws and says what is wrong. */
+    /** Waits until every kernel has a leader that runs it, or throws and says what is wrong. */
     public void awaitServing(Duration limit) {
-        health.awaitServing(
-                nodes.stream()
-                        .filter(node -> node.isRunning() && !node.isPaused())
-                        .toList(),
-                limit);
+        require(limit, inspector().await(limit, health -> health.isServing() ? List.of() : health.problems()));
     }
 
-    /** Waits until a node that was started has opened its port, or throws and says why it has not. */
-    public void awaitListening(LocalNode node) {
-        health.awaitListening(node, START_PATIENCE);
+    /**
+     * Waits until every node is up, every replica has caught up and leadership is even, or throws and says what is
+     * wrong. Any one node may then be taken away.
+     */
+    public void awaitHealthy(Duration limit) {
+        require(limit, inspector().await(limit, Inspector::troubles, () -> nodes.forEach(LocalNode::requireRunning)));
     }
 
-    /** Why some kernels do not serve, or nothing if all do. */
-    public List<String> problems() {
-        return health.problems();
+    /** What the nodes report now. Throws if none answers. */
+    public Health health() {
+        return inspector().health();
+    }
+
+    /** The tables of each kernel that is serving. */
+    public List<Census> censuses() {
+        return health().censuses();
+    }
+
+    /** When a temporary cluster is closed, its logs and data stay. */
+    public synchronized void keepFiles() {
+        keepFiles = true;
     }
 
     /** Kills every node at once. Nothing that was saved is lost. */
@@ -236,15 +248,32 @@ public final class LocalCluster implements AutoCloseable {
             return;
         }
         closed = true;
-        health.close();
+        if (inspector != null) {
+            inspector.close();
+        }
         if (temporary) {
             killForGood();
-            RunFolders.dispose(files.folder());
+            RunFolders.dispose(files.folder(), keepFiles);
             try {
                 Runtime.getRuntime().removeShutdownHook(shutdownHook);
             } catch (IllegalStateException shuttingDown) {
                 // The hook is running, or will find nothing left to do.
             }
+        }
+    }
+
+    private synchronized Inspector inspector() {
+        if (inspector == null) {
+            inspector = new Inspector(operatorOptions());
+        }
+        return inspector;
+    }
+
+    private static void require(Duration limit, List<String> troubles) {
+        if (!troubles.isEmpty()) {
+            throw new IllegalStateException("after %d s: %s"
+                    .formatted(
+                            limit.toSeconds(), String.join("; ", troubles.subList(0, Math.min(5, troubles.size())))));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.cluster;
 
+import dev.vatline.node.NodeMain;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Party;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * and its command line names this node's configuration, so an id that was reused is never signalled.
  */
 public final class LocalNode {
+    private static final Duration START_PATIENCE = Duration.ofSeconds(90);
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(10);
     private static final Duration KILL_PATIENCE = Duration.ofSeconds(60);
 
@@ -85,6 +87,11 @@ public final class LocalNode {
         return process().map(ProcessFacts::residentBytes).orElse(0L);
     }
 
+    /** The most that its present process has had. Outside Linux, what it has now. */
+    public long peakResidentBytes() {
+        return process().map(ProcessFacts::peakResidentBytes).orElse(0L);
+    }
+
     /** Of its present process; zero when the node is not running. */
     public Duration cpuTime() {
         return process().flatMap(found -> found.info().totalCpuDuration()).orElse(Duration.ZERO);
@@ -101,7 +108,7 @@ public final class LocalNode {
         List<String> command = new ArrayList<>();
         // Ctrl-C and a closed terminal reach the whole process group. Only the node's owner should end it.
         command.addAll(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh", NodeJvm.java(), "@java.options"));
-        command.add(tiedToThisProcess ? TiedNode.class.getName() : NodeJvm.MAIN_CLASS);
+        command.add((tiedToThisProcess ? TiedNode.class : NodeMain.class).getName());
         command.add(files.config(name()).toString());
         try {
             var builder = new ProcessBuilder(command)
@@ -114,6 +121,13 @@ public final class LocalNode {
         } catch (IOException failure) {
             kill();
             throw new UncheckedIOException("cannot start " + name() + ": " + failure.getMessage(), failure);
+        }
+    }
+
+    /** Waits until the node has opened its port, or throws and says why it has not. */
+    public void awaitListening() {
+        if (!Tools.await(START_PATIENCE, this::isListening)) {
+            throw new IllegalStateException(name() + " did not open its port in time: " + lastWords());
         }
     }
 
@@ -203,8 +217,15 @@ public final class LocalNode {
         retired = true;
     }
 
-    Party party() {
-        return party;
+    void requireRunning() {
+        if (!isRunning()) {
+            throw new IllegalStateException(name() + " has stopped: " + lastWords());
+        }
+    }
+
+    private boolean isListening() {
+        requireRunning();
+        return Ports.answers(address);
     }
 
     private void endPauser() {

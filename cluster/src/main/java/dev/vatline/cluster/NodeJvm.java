@@ -10,8 +10,6 @@ import java.util.stream.Stream;
 
 /** How a node's JVM is started. */
 final class NodeJvm {
-    static final String MAIN_CLASS = "dev.vatline.node.NodeMain";
-
     /** The C library would keep a pool of memory for nearly every thread. */
     static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2");
 

@@ -4,6 +4,7 @@ import dev.vatline.platform.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -31,6 +32,14 @@ final class Ports {
                     .formatted(found.size(), LOWEST, LOWEST + COUNT - 1));
         }
         return found;
+    }
+
+    static boolean answers(Address address) {
+        try (var _ = new Socket(address.host(), address.port())) {
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
     }
 
     static boolean isFree(Address address) {

@@ -24,7 +24,15 @@ final class ProcessFacts {
     }
 
     static long residentBytes(ProcessHandle process) {
-        String kibibytes = fact(process, "VmRSS:", "rss=").replace(" kB", "");
+        return bytes(fact(process, "VmRSS:", "rss="));
+    }
+
+    static long peakResidentBytes(ProcessHandle process) {
+        return bytes(fact(process, "VmHWM:", "rss="));
+    }
+
+    private static long bytes(String size) {
+        String kibibytes = size.replace(" kB", "");
         return kibibytes.isEmpty() ? 0 : Long.parseLong(kibibytes) << 10;
     }
 

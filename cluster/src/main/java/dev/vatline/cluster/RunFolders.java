@@ -35,15 +35,11 @@ final class RunFolders {
         }
     }
 
-    static void dispose(Path folder) {
-        if (System.getenv("VATLINE_KEEP") == null) {
+    static void dispose(Path folder, boolean keep) {
+        if (!keep) {
             Folders.delete(folder);
-        } else {
-            keep(folder);
+            return;
         }
-    }
-
-    static void keep(Path folder) {
         Path kept = folder.resolveSibling("kept-" + folder.getFileName());
         try {
             Files.move(folder, kept);

@@ -1,5 +1,6 @@
 package dev.vatline.cluster;
 
+import dev.vatline.node.NodeMain;
 import java.io.IOException;
 import java.io.OutputStream;
 
@@ -16,6 +17,6 @@ public final class TiedNode {
             }
             Runtime.getRuntime().halt(1);
         });
-        Class.forName(NodeJvm.MAIN_CLASS).getMethod("main", String[].class).invoke(null, (Object) arguments);
+        NodeMain.main(arguments);
     }
 }

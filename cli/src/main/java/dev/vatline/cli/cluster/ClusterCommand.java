@@ -103,7 +103,7 @@ public final class ClusterCommand {
         ClusterLock.change(cluster -> named(cluster, names).forEach(node -> {
             node.stop();
             node.start();
-            cluster.awaitListening(node);
+            node.awaitListening();
             System.out.println(node.name() + " started");
         }));
     }

@@ -4,6 +4,7 @@ import dev.vatline.cli.Json;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
+import dev.vatline.node.admin.Health;
 import dev.vatline.platform.inject.Rule;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -42,9 +43,19 @@ final class LocalStatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         try (LocalCluster cluster = LocalCluster.open(Folders.lastingCluster())) {
-            List<String> problems = cluster.problems();
+            List<String> problems = List.of("no node is running; start them with: vatline cluster up");
+            boolean serving = false;
+            try {
+                if (cluster.isRunning()) {
+                    Health health = cluster.health();
+                    problems = health.problems();
+                    serving = health.isServing();
+                }
+            } catch (IllegalStateException unanswered) {
+                problems = List.of(String.valueOf(unanswered.getMessage()));
+            }
             var status = new Status(
-                    problems.isEmpty(),
+                    serving,
                     problems,
                     cluster.folder().toString(),
                     String.valueOf(cluster.operatorOptions().authority()),

@@ -1,0 +1,84 @@
+package dev.vatline.cluster;
+
+import dev.vatline.client.ClientOptions;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.platform.netty.NettyNetwork;
+import dev.vatline.platform.tls.Tls;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Asks any cluster, local or not, how it is. */
+public final class Inspector implements AutoCloseable {
+    private static final Duration ASK_PATIENCE = Duration.ofSeconds(3);
+    private static final long POLL_MILLIS = 50;
+
+    private final NettyLoop loop = NettyLoop.start("inspector");
+    private final AdminClient admin;
+
+    public Inspector(ClientOptions options) {
+        Tls tls = Tls.forClient(Objects.requireNonNull(options.authority()));
+        admin = new AdminClient(loop, new NettyNetwork(tls), options.addresses(), options.token());
+    }
+
+    /** All that is wrong or unfinished, also a kernel that its first replica does not lead. */
+    public static List<String> troubles(Health health) {
+        List<String> problems = health.problems();
+        return problems.isEmpty() && !health.isEven() ? List.of("leadership is not evenly spread") : problems;
+    }
+
+    /** Throws if no node answers. */
+    public Health health() {
+        return switch (ask()) {
+            case AdminReply.Reports reports -> new Health(reports);
+            case AdminReply other -> throw new IllegalStateException(reason(other));
+        };
+    }
+
+    /** Looks again and again until the judge has no complaint, and returns those that are left when the time is up. */
+    public List<String> await(Duration limit, Function<Health, List<String>> judge) {
+        return await(limit, judge, () -> {});
+    }
+
+    /** As {@link #await(Duration, Function)}, with a check before each look that can end the wait by throwing. */
+    public List<String> await(Duration limit, Function<Health, List<String>> judge, Runnable check) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            check.run();
+            AdminReply reply = ask();
+            List<String> complaints = reply instanceof AdminReply.Reports reports
+                    ? judge.apply(new Health(reports))
+                    : List.of(reason(reply));
+            if (complaints.isEmpty() || System.nanoTime() - startNanos >= limit.toNanos()) {
+                return complaints;
+            }
+            Tools.sleep(POLL_MILLIS);
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+
+    private AdminReply ask() {
+        // The reply never comes if the loop is closed meanwhile.
+        return admin.ask(new AdminRequest.Status(), ASK_PATIENCE)
+                .completeOnTimeout(new AdminReply.Unavailable("no node answers"), 1, TimeUnit.MINUTES)
+                .join();
+    }
+
+    private static String reason(AdminReply reply) {
+        return switch (reply) {
+            case AdminReply.Refused(String reason) -> reason;
+            case AdminReply.Unavailable(String reason) -> reason;
+            default -> "an unexpected reply to a request for status";
+        };
+    }
+}
