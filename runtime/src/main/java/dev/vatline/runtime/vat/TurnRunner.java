@@ -34,6 +34,9 @@ public final class TurnRunner {
     /** The method in the message that makes a vat's first object. */
     public static final String CONSTRUCTOR = "<init>";
 
+    /** The class that calls a program's methods. */
+    private static final String INVOKER = "dev.vatline.runtime.value.Invokers";
+
     /** How far the turn got. */
     public enum Progress {
         /** This version cannot read the object, its row or its saved step. Another might. */
@@ -204,12 +207,16 @@ public final class TurnRunner {
 
     /** The program's innermost line in an exception's stack trace, if it has one. */
     private static String line(Throwable error) {
-        for (StackTraceElement frame : error.getStackTrace()) {
-            String name = frame.getClassName();
-            if (frame.getModuleName() == null
-                    && !name.startsWith("dev.vatline.runtime.v")
-                    && !name.startsWith("dev.vatline.api.")) {
-                return " (" + frame.getFileName() + ":" + frame.getLineNumber() + ")";
+        StackTraceElement[] frames = error.getStackTrace();
+        for (int i = 0; i + 1 < frames.length; i++) {
+            String name = frames[i].getClassName();
+            boolean isOurs = frames[i].getModuleName() != null
+                    || name.startsWith("dev.vatline.runtime.")
+                    || name.startsWith("dev.vatline.api.");
+            if (name.equals(TurnRunner.class.getName())) {
+                break;
+            } else if (!isOurs || frames[i + 1].getClassName().equals(INVOKER)) {
+                return " (" + frames[i].getFileName() + ":" + frames[i].getLineNumber() + ")";
             }
         }
         return "";

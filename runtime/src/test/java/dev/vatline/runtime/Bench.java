@@ -1,0 +1,198 @@
+package dev.vatline.runtime;
+
+import dev.vatline.api.Promise;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Scalar;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.Values;
+import dev.vatline.runtime.vat.SavedState;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Stands in for a kernel under one vat: it keeps what turns save, and hands their other acts to the test. It has no
+ * links or promises, which the simulator's tests cover.
+ */
+public final class Bench implements Delivery {
+    public static final long NOW_MILLIS = 1_000_000;
+
+    private final Map<Long, Value> states = new HashMap<>();
+    private final Map<Long, NavigableMap<byte[], Value>> tables = new HashMap<>();
+    private final Map<Long, Outcome> outcomes = new HashMap<>();
+    private final Function<Delivery, Turn> programs;
+    private final TurnScope scope = new TurnScope(this);
+    private long serial = Names.FIRST_SERIAL;
+    private long object;
+    private Value message = Value.EMPTY;
+    private boolean continuation;
+    private byte[] grant;
+
+    public Bench(Function<Delivery, Turn> programs) {
+        this.programs = programs;
+    }
+
+    public static Bench onClassPath() {
+        return new Bench(
+                new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(0)::run);
+    }
+
+    /** For making the values that a test sends, and reading those that it gets. */
+    public Scope scope() {
+        return scope;
+    }
+
+    /** Makes an object, and returns its name. */
+    public long create(String className, Object... arguments) {
+        long root = fresh(Names.Kind.OBJECT);
+        states.put(root, SavedState.unborn(className, null, scope));
+        if (call(root, TurnRunner.CONSTRUCTOR, arguments).outcome() instanceof Outcome.Failure failure) {
+            throw Outcomes.toFailure(failure);
+        }
+        return root;
+    }
+
+    public Turn call(long target, String method, Object... arguments) {
+        return deliver(target, Values.message(method, Arrays.asList(arguments), scope));
+    }
+
+    public Turn callAs(Grant client, long host, String method, Object... arguments) {
+        grant = client.encode();
+        try {
+            return call(host, method, arguments);
+        } finally {
+            grant = null;
+        }
+    }
+
+    /** Calls a method, and returns its result as plain data or throws its failure. */
+    public Object ask(long target, String method, Object... arguments) {
+        return switch (call(target, method, arguments).outcome()) {
+            case Outcome.Data(Value value) -> Values.decode(value, Scalar.ANY, scope);
+            case Outcome.Reference(long name) -> reference(name);
+            case Outcome.Failure failure -> throw Outcomes.toFailure(failure);
+        };
+    }
+
+    public Turn deliver(long target, Value sent) {
+        return run(target, sent, false);
+    }
+
+    public Turn resume(Act.Await step) {
+        return run(step.object(), step.message(), true);
+    }
+
+    public Promise<Object> reference(long name) {
+        return References.promise(scope.handle(name), Scalar.ANY);
+    }
+
+    public void settle(long promise, Outcome outcome) {
+        outcomes.put(promise, outcome);
+    }
+
+    public static <A extends Act> List<A> acts(Turn turn, Class<A> kind) {
+        return turn.acts().stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    private Turn run(long target, Value sent, boolean isContinuation) {
+        object = target;
+        message = sent;
+        continuation = isContinuation;
+        Turn turn = programs.apply(this);
+        for (Act act : turn.acts()) {
+            if (act instanceof Act.Save(long saved, Value state)) {
+                states.put(saved, state);
+            } else if (act instanceof Act.Put(long owner, byte[] key, Value row)) {
+                rowsOf(owner).compute(key, (_, _) -> row);
+            }
+        }
+        return turn;
+    }
+
+    private NavigableMap<byte[], Value> rowsOf(long owner) {
+        return tables.computeIfAbsent(owner, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    @Override
+    public String vatName() {
+        return "bench";
+    }
+
+    @Override
+    public String program() {
+        return "";
+    }
+
+    @Override
+    public long object() {
+        return object;
+    }
+
+    @Override
+    public Value message() {
+        return message;
+    }
+
+    @Override
+    public boolean isContinuation() {
+        return continuation;
+    }
+
+    @Override
+    public byte[] grant() {
+        return grant;
+    }
+
+    @Override
+    public long timeMillis() {
+        return NOW_MILLIS;
+    }
+
+    @Override
+    public Value state() {
+        return states.get(object);
+    }
+
+    @Override
+    public Value row(byte[] key) {
+        return rowsOf(object).get(key);
+    }
+
+    @Override
+    public Value hostRow(byte[] key) {
+        return rowsOf(Names.host(0)).get(key);
+    }
+
+    @Override
+    public List<SavedRow> rows(byte[] from, byte[] to, int limit, boolean descending) {
+        NavigableMap<byte[], Value> range = rowsOf(object).subMap(from, true, to, false);
+        return (descending ? range.descendingMap() : range)
+                .entrySet().stream()
+                        .limit(limit)
+                        .map(row -> new SavedRow(row.getKey(), row.getValue()))
+                        .toList();
+    }
+
+    @Override
+    public Outcome outcome(long promise) {
+        return outcomes.get(promise);
+    }
+
+    @Override
+    public long fresh(Names.Kind kind) {
+        return Names.of(0, serial++, kind);
+    }
+}

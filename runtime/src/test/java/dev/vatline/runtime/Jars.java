@@ -1,0 +1,68 @@
+package dev.vatline.runtime;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import javax.tools.*;
+
+/** Compiles a program in memory. */
+public final class Jars {
+    /** It takes one line, so that the source's own lines keep their numbers. */
+    private static final String IMPORTS =
+            "package app; import dev.vatline.api.*; import dev.vatline.api.Timer; import java.util.*; import java.math.*;"
+                    + " import java.time.*; import java.util.stream.*; import java.util.function.*; ";
+
+    private static final JavaCompiler COMPILER = ToolProvider.getSystemJavaCompiler();
+    private static final StandardJavaFileManager FILES = COMPILER.getStandardFileManager(null, null, null);
+
+    private Jars() {}
+
+    /** A jar of classes in the package {@code app}, from one file named App.java. */
+    public static synchronized byte[] compile(String source) {
+        Map<String, ByteArrayOutputStream> classes = new TreeMap<>();
+        JavaFileManager output = new ForwardingJavaFileManager<>(FILES) {
+            @Override
+            public JavaFileObject getJavaFileForOutput(
+                    Location location, String name, JavaFileObject.Kind kind, FileObject sibling) {
+                return new SimpleJavaFileObject(URI.create("memory:///" + name), kind) {
+                    @Override
+                    public OutputStream openOutputStream() {
+                        return classes.computeIfAbsent(name, _ -> new ByteArrayOutputStream());
+                    }
+                };
+            }
+        };
+        StringWriter errors = new StringWriter();
+        JavaFileObject file = SimpleJavaFileObject.forSource(URI.create("memory:///App.java"), IMPORTS + source);
+        if (!COMPILER.getTask(errors, output, null, List.of("-proc:none"), null, List.of(file))
+                .call()) {
+            throw new AssertionError(errors.toString());
+        }
+        Map<String, byte[]> files = new TreeMap<>();
+        classes.forEach((name, bytes) -> files.put(name.replace('.', '/') + ".class", bytes.toByteArray()));
+        return zip(files);
+    }
+
+    public static byte[] zip(Map<String, byte[]> files) {
+        ByteArrayOutputStream jar = new ByteArrayOutputStream();
+        try (ZipOutputStream out = new ZipOutputStream(jar)) {
+            for (Map.Entry<String, byte[]> file : files.entrySet()) {
+                ZipEntry entry = new ZipEntry(file.getKey());
+                entry.setTime(0);
+                out.putNextEntry(entry);
+                out.write(file.getValue());
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return jar.toByteArray();
+    }
+}
