@@ -15,9 +15,8 @@ import java.util.List;
  */
 public interface Kernel {
     /** Opens the kernel that {@code rows} hold. Empty rows are a new kernel. */
-    @SuppressWarnings("DoNotCallSuggester")
     static Kernel open(int id, Rows rows, Programs programs, Settings settings) {
-        throw new UnsupportedOperationException("kernel " + id + rows + programs + settings);
+        return new Machine(id, rows, programs, settings);
     }
 
     /** Comes before any other call, and whenever time has passed. */
@@ -34,7 +33,7 @@ public interface Kernel {
     /** Says that packets to a peer may have been lost, so that they go again without waiting for a timeout. */
     void routeChanged(int peer);
 
-    /** Starts a client's connection. Its number is never used again while this kernel is open. */
+    /** Starts a client's connection. Its number must be higher than that of every earlier one. */
     void clientConnected(long connection, Principal principal);
 
     /** Takes a packet from a client. If it is malformed, this throws and nothing has changed. */

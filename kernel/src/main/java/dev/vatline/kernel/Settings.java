@@ -20,7 +20,7 @@ public record Settings(
         long lastingSessionMillis,
         long idempotencyMillis) {
     public static final Settings DEFAULT = new Settings(
-            100_000,
+            32_768,
             100,
             600,
             Duration.ofMinutes(10).toMillis(),

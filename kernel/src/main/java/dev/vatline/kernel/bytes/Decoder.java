@@ -71,6 +71,20 @@ public final class Decoder {
         return (int) numberBelow(1L << 31);
     }
 
+    /** A number that is not negative. */
+    public long amount() {
+        long value = number();
+        if (value < 0) {
+            throw new MalformedException("expected an amount, not " + value);
+        }
+        return value;
+    }
+
+    /** One of an enum's constants, by its position. */
+    public <T extends Enum<T>> T choice(T[] constants) {
+        return constants[below(constants.length)];
+    }
+
     public long name() {
         return numberBelow(1L << 15) << 48 | numberBelow(1L << 48);
     }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the primitives of every binary format in the project. {@link Decoder} reads them. */
 public final class Encoder {
+    /** The most memory that an encoder holds between uses. */
+    private static final int KEPT_BYTES = 256 << 10;
+
     private byte[] buffer;
     private int size;
 
@@ -40,6 +43,12 @@ public final class Encoder {
         }
         buffer[size++] = (byte) rest;
         return this;
+    }
+
+    /** One of an enum's constants, by its position. An enum that is written this way can only grow at its end. */
+    @SuppressWarnings("EnumOrdinal")
+    public Encoder choice(Enum<?> constant) {
+        return number(constant.ordinal());
     }
 
     /** A name or a position: its kernel in the top sixteen bits, and the rest, as two numbers. */
@@ -95,6 +104,9 @@ public final class Encoder {
     public byte[] finish() {
         byte[] written = Arrays.copyOf(buffer, size);
         size = 0;
+        if (buffer.length > KEPT_BYTES) {
+            buffer = new byte[KEPT_BYTES];
+        }
         return written;
     }
 

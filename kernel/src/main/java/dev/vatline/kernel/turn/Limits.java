@@ -20,5 +20,8 @@ public final class Limits {
     /** A row's key, a session's name, a label or an idempotency key. */
     public static final int KEY_BYTES = 4096;
 
+    /** The promises, each resolved to the next and each held by a program, that a call or a watch can go through. */
+    public static final int PATH_PROMISES = 4096;
+
     private Limits() {}
 }

@@ -1,0 +1,173 @@
+package dev.vatline.kernel;
+
+import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.session.Principal;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.kernel.vat.Hosting;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The kernel: takes the agenda's tasks in turn, and decides when what they did is worth a commit. */
+final class Machine implements Kernel {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final int LARGE_BATCH_CHANGES = 20_000;
+    private static final int STEP_ALARMS = 64;
+
+    private final Settings settings;
+    private final Store store;
+    private final Agenda agenda;
+    private final Alarms alarms;
+    private final Hosting hosting;
+    private final Protocol protocol;
+    private boolean hasStarted;
+    private long steadyMillis;
+
+    /** When the changes that nothing waits for are committed all the same. */
+    private long lazySealMillis = NEVER;
+
+    Machine(int id, Rows rows, Programs programs, Settings settings) {
+        this.settings = settings;
+        store = new Store(id, rows, settings.cachedRows());
+        agenda = new Agenda(store);
+        alarms = new Alarms(store);
+        hosting = new Hosting(store, settings, agenda, alarms, programs);
+        protocol = hosting.protocol;
+    }
+
+    @Override
+    public void setTime(long wallMillis, long steadyMillis) {
+        noteLazyChanges();
+        this.steadyMillis = steadyMillis;
+        store.advanceTime(wallMillis);
+        protocol.links.setTime(steadyMillis);
+        if (!hasStarted) {
+            hasStarted = true;
+            protocol.links.resume();
+        }
+    }
+
+    @Override
+    public void receive(int peer, byte[] packet) {
+        protocol.router.receive(peer, packet);
+    }
+
+    @Override
+    public void routeChanged(int peer) {
+        protocol.links.routeChanged(peer);
+    }
+
+    @Override
+    public void clientConnected(long connection, Principal principal) {
+        hosting.clients.connected(connection, principal);
+    }
+
+    @Override
+    public void receiveFromClient(long connection, byte[] packet) {
+        hosting.clients.receive(connection, packet);
+    }
+
+    @Override
+    public void clientDisconnected(long connection) {
+        hosting.clients.disconnected(connection);
+    }
+
+    @Override
+    public boolean work(int budget) {
+        alarms.takeDue(STEP_ALARMS).forEach(hosting.scheduler::ring);
+        for (int steps = 0; steps < budget && !agenda.isEmpty(); steps++) {
+            Agenda.Task task = agenda.take();
+            switch (task.kind()) {
+                case VAT -> steps += hosting.scheduler.run(task.subject(), budget - steps) - 1;
+                case PLACE -> protocol.forwarding.drain(task.subject());
+                case POSITION, SEAM -> protocol.router.release(task);
+                case LINGERING -> protocol.retirement.review((int) task.subject());
+            }
+            protocol.router.endStep();
+        }
+        return !agenda.isEmpty() || alarms.dueMillis() <= store.timeMillis();
+    }
+
+    @Override
+    public long millisUntilDue() {
+        if (!agenda.isEmpty() || shouldSeal()) {
+            return 0;
+        }
+        long sealMillis = Math.min(lazySealMillis, protocol.links.dueMillis());
+        long untilSeal = sealMillis == NEVER ? NEVER : sealMillis - steadyMillis;
+        long untilAlarm = alarms.dueMillis() == NEVER ? NEVER : alarms.dueMillis() - store.timeMillis();
+        return Math.max(0, Math.min(untilSeal, untilAlarm));
+    }
+
+    @Override
+    public boolean shouldSeal() {
+        noteLazyChanges();
+        return Math.min(lazySealMillis, protocol.links.dueMillis()) <= steadyMillis
+                || hosting.clients.hasNews()
+                || store.changes() >= LARGE_BATCH_CHANGES;
+    }
+
+    @Override
+    public List<Output> seal() {
+        List<Output> outputs = new ArrayList<>();
+        protocol.links.seal(outputs);
+        hosting.clients.seal(outputs);
+        protocol.clists.seal();
+        store.flush();
+        lazySealMillis = NEVER;
+        return outputs;
+    }
+
+    @Override
+    public Census census() {
+        CLists.Sizes entries = protocol.clists.sizes();
+        long sessions = store.size(Space.SESSIONS);
+        return new Census(
+                store.size(Space.VATS) - sessions - 1,
+                sessions,
+                store.size(Space.EXPORTS),
+                store.size(Space.PLACES),
+                entries.unresolved(),
+                entries.settled(),
+                entries.objects(),
+                store.size(Space.TICKETS),
+                store.size(Space.SEAMS),
+                store.size(Space.CONTINUATIONS),
+                store.size(Space.INBOXES)
+                        + store.size(Space.HELD)
+                        + store.size(Space.PARKED)
+                        + store.size(Space.OPEN_CALLS),
+                protocol.links.unacknowledgedFrames(),
+                store.size(Space.FAILURES),
+                protocol.router.anomalies());
+    }
+
+    @Override
+    public List<Unobserved> failures() {
+        return hosting.failures.list();
+    }
+
+    @Override
+    public boolean retry(long failure) {
+        return hosting.failures.retry(failure);
+    }
+
+    @Override
+    public boolean dismiss(long failure) {
+        boolean wasThere = hosting.failures.dismiss(failure);
+        protocol.router.endStep();
+        return wasThere;
+    }
+
+    private void noteLazyChanges() {
+        if (hasStarted && lazySealMillis == NEVER && store.changes() > 0) {
+            lazySealMillis = steadyMillis + settings.lazyMillis();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.vatline.kernel.frame;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.List;
+
+/**
+ * A promise's final outcome, on its way: data, a failure, or an object with exactly one copy.
+ *
+ * @param via the promises that it was reached through
+ */
+public record Answer(Outcome outcome, List<Copy> copies, long[] via) implements Resolution {
+    public static Answer of(Outcome.Failure failure) {
+        return new Answer(failure, List.of(), Via.NONE);
+    }
+
+    public long sizeBytes() {
+        return outcome.sizeBytes() + Copy.sizeBytes(copies);
+    }
+
+    public void writeFields(Encoder out) {
+        outcome.write(out);
+        out.list(copies, Copy::write).names(via);
+    }
+
+    public static Answer readFields(Decoder in) {
+        Outcome outcome = readFinal(in);
+        List<Copy> copies = Copy.readCovering(outcome.references(), in);
+        if (outcome instanceof Outcome.Reference && copies.size() != 1) {
+            throw new MalformedException("an object came with " + copies.size() + " copies");
+        }
+        return new Answer(outcome, copies, in.names());
+    }
+
+    static Outcome readFinal(Decoder in) {
+        Outcome outcome = Outcome.read(in);
+        if (outcome instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
+            throw new MalformedException("a final outcome is a promise");
+        }
+        return outcome;
+    }
+}

@@ -1,0 +1,37 @@
+package dev.vatline.kernel.frame;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message for an object or a promise, with the rest of its chain.
+ *
+ * @param via the promises that it has come through. A vat that holds one of them is told before it gets the call.
+ * @param tag set if the sender held the target as an unresolved promise
+ */
+public record Call(
+        long target, long[] via, @Nullable Tag tag, Lineage lineage, Steps steps, Reply reply, Context context)
+        implements Frame {
+    /** Says which holder sent a call on a promise, and how many it had sent, so that a seam can count them. */
+    public record Tag(long ticket, long calls) {}
+
+    public void writeFields(Encoder out) {
+        out.name(target).names(via).optional(tag, (it, to) -> to.name(it.ticket).number(it.calls));
+        lineage.write(out);
+        steps.write(out);
+        reply.write(out);
+        context.write(out);
+    }
+
+    public static Call readFields(Decoder in) {
+        return new Call(
+                in.name(),
+                in.names(),
+                in.optional(from -> new Tag(from.name(), from.amount())),
+                Lineage.read(in),
+                Steps.read(in),
+                Reply.read(in),
+                Context.read(in));
+    }
+}

@@ -1,0 +1,23 @@
+package dev.vatline.kernel.frame;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Trace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a call carries for the kernel's driver and operator, however far it is forwarded.
+ *
+ * @param grant what the client that sent it to a host may do
+ */
+public record Context(@Nullable Trace trace, byte @Nullable [] grant) {
+    public static final Context NONE = new Context(null, null);
+
+    void write(Encoder out) {
+        out.optional(trace, Trace::write).optional(grant, (it, to) -> to.bytes(it));
+    }
+
+    static Context read(Decoder in) {
+        return new Context(in.optional(Trace::read), in.optional(Decoder::bytes));
+    }
+}

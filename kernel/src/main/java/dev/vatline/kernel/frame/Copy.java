@@ -1,0 +1,114 @@
+package dev.vatline.kernel.frame;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A reference on its way from one holder to another. Whoever has it must adopt it, move it on or discard it, once. */
+public sealed interface Copy {
+    /** More than a copy takes beside its lists and its outcome. */
+    int FIXED_BYTES = 48;
+
+    long name();
+
+    /**
+     * An object or a resolver.
+     *
+     * @param weight its share of the home's count
+     * @param fence what the recipient's frames must follow
+     */
+    record OfObject(long name, long weight, long[] fence) implements Copy {}
+
+    /**
+     * An unresolved promise. The giver has sent a watch for the recipient's kernel, and that added one to its count.
+     *
+     * @param watch the position of that watch, which is the copy's fence
+     * @param followsCalls whether the recipient's calls must follow someone else's
+     */
+    record OfPromise(long name, int home, long watch, long ticket, boolean followsCalls) implements Copy {}
+
+    /** A promise that has settled. It is plain data, and its home may have forgotten it. */
+    record Settled(long name, long[] via, Outcome outcome) implements Copy {}
+
+    static boolean hasTickets(List<Copy> copies) {
+        for (Copy copy : copies) {
+            if (copy instanceof OfPromise) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    static long sizeBytes(List<Copy> copies) {
+        long total = 0;
+        for (Copy copy : copies) {
+            total += FIXED_BYTES
+                    + switch (copy) {
+                        case OfObject object -> (long) Long.BYTES * object.fence.length;
+                        case OfPromise _ -> 0L;
+                        case Settled settled -> (long) Long.BYTES * settled.via.length + settled.outcome.sizeBytes();
+                    };
+        }
+        return total;
+    }
+
+    default void write(Encoder out) {
+        out.name(name());
+        switch (this) {
+            case OfObject object -> out.number(object.weight).names(object.fence);
+            case OfPromise promise ->
+                out.flag(false)
+                        .number(promise.home)
+                        .name(promise.watch)
+                        .name(promise.ticket)
+                        .flag(promise.followsCalls);
+            case Settled settled -> settled.outcome.write(out.flag(true).names(settled.via));
+        }
+    }
+
+    static Copy read(Decoder in) {
+        long name = in.name();
+        return switch (Names.kind(name)) {
+            case OBJECT, RESOLVER -> new OfObject(name, readWeight(in), in.names());
+            case PROMISE ->
+                in.flag()
+                        ? new Settled(name, in.names(), Answer.readFinal(in))
+                        : new OfPromise(name, in.below(Names.MAX_KERNELS), in.name(), in.name(), in.flag());
+            case RECORD -> throw new MalformedException(Names.show(name) + " cannot be passed");
+        };
+    }
+
+    private static long readWeight(Decoder in) {
+        int weight = in.count();
+        if (weight == 0) {
+            throw new MalformedException("a copy has no weight");
+        }
+        return weight;
+    }
+
+    /** Reads the copies of a value, and checks that they leave out nothing that it or they mention. */
+    static List<Copy> readCovering(long[] references, Decoder in) {
+        List<Copy> copies = in.list(Copy::read);
+        if (references.length == 0 && copies.isEmpty()) {
+            return copies;
+        }
+        Set<Long> missing = new HashSet<>();
+        Arrays.stream(references).forEach(missing::add);
+        for (Copy copy : copies) {
+            if (copy instanceof Settled settled) {
+                Arrays.stream(settled.outcome.references()).forEach(missing::add);
+            }
+        }
+        copies.forEach(copy -> missing.remove(copy.name()));
+        if (!missing.isEmpty()) {
+            throw new MalformedException("a value mentions a reference that did not come with it");
+        }
+        return copies;
+    }
+}

@@ -1,0 +1,95 @@
+package dev.vatline.kernel.frame;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+
+/** What one kernel says to another, or to itself. All frames share one order, which the gate keeps. */
+public sealed interface Frame
+        permits Call, Frame.Count, Frame.Watch, Frame.Resolved, Frame.Close, Frame.Splice, Frame.Resolve {
+    /** Adds to the count at the target's home, or subtracts. With no change, it only shrinks a fence. */
+    record Count(long target, long change) implements Frame {}
+
+    /**
+     * Subscribes to a promise, and travels on through forwarders to wherever the answer will be.
+     *
+     * @param holds whether it also adds one to the count of its first place
+     */
+    record Watch(long target, boolean holds, Watcher watcher) implements Frame {}
+
+    /**
+     * Answers a {@link Watcher}, directly.
+     *
+     * @param holder as in the watcher
+     */
+    record Resolved(long holder, long ticket, Answer answer) implements Frame {}
+
+    /**
+     * Says that a holder is done with the old path, and cancels its {@link Watch}.
+     *
+     * @param drops whether it also subtracts one from the count of its first place
+     */
+    record Close(long target, boolean drops, long ticket, Reach reach, long[] via) implements Frame {}
+
+    /** How far a {@link Close} must go, and why. */
+    enum Reach {
+        /** The holder sent no calls, so only as far as its watch. */
+        WATCH,
+        /** To the object, whose seam has counted the holder's calls. */
+        SEAM,
+        /** To the object, whose seam also gets a splice. */
+        SPLICE,
+        /** As {@link #SPLICE}, and that splice waits for this frame, so it must hurry. */
+        MARKER
+    }
+
+    /**
+     * Holds up a holder's direct frames until its calls on the old path have arrived.
+     *
+     * <p>Ann sends m1 on a promise at Bob, which resolves to Carol. Ann is told, and sends m2 straight to Carol while m1
+     * is still on its way through Bob. The splice goes before m2, and stays at Carol's gate until m1 has passed.
+     *
+     * @param calls how many calls to wait for, or {@link #UNTIL_CLOSED}
+     */
+    record Splice(long target, long ticket, long calls) implements Frame {
+        public static final long UNTIL_CLOSED = Long.MAX_VALUE;
+    }
+
+    /** Uses a resolver. */
+    record Resolve(long target, Resolution resolution) implements Frame {}
+
+    default void write(Encoder out) {
+        switch (this) {
+            case Call call -> call.writeFields(out.tag(0));
+            case Count(long target, long change) ->
+                out.tag(1).name(target).flag(change < 0).number(Math.abs(change));
+            case Watch watch ->
+                watch.watcher.write(out.tag(2).name(watch.target).flag(watch.holds));
+            case Resolved resolved ->
+                resolved.answer.writeFields(out.tag(3).name(resolved.holder).name(resolved.ticket));
+            case Close close ->
+                out.tag(4)
+                        .name(close.target)
+                        .flag(close.drops)
+                        .name(close.ticket)
+                        .choice(close.reach)
+                        .names(close.via);
+            case Splice splice ->
+                out.tag(5).name(splice.target).name(splice.ticket).number(splice.calls);
+            case Resolve resolve -> resolve.resolution.write(out.tag(6).name(resolve.target));
+        }
+    }
+
+    static Frame read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 -> Call.readFields(in);
+            case 1 -> new Count(in.name(), in.flag() ? -in.amount() : in.amount());
+            case 2 -> new Watch(in.name(), in.flag(), Watcher.read(in));
+            case 3 -> new Resolved(in.name(), in.name(), Answer.readFields(in));
+            case 4 -> new Close(in.name(), in.flag(), in.name(), in.choice(Reach.values()), in.names());
+            case 5 -> new Splice(in.name(), in.name(), in.amount());
+            case 6 -> new Resolve(in.name(), Resolution.read(in));
+            default -> throw Decoder.unknown("frame", tag);
+        };
+    }
+}

@@ -1,0 +1,23 @@
+package dev.vatline.kernel.frame;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Value;
+import java.util.List;
+
+/** A message on its way, with a copy of each reference that it mentions, directly or through a settled promise. */
+public record Parcel(Value value, List<Copy> copies) {
+    long sizeBytes() {
+        return Long.BYTES + value.sizeBytes() + Copy.sizeBytes(copies);
+    }
+
+    void write(Encoder out) {
+        value.write(out);
+        out.list(copies, Copy::write);
+    }
+
+    static Parcel read(Decoder in) {
+        Value value = Value.read(in);
+        return new Parcel(value, Copy.readCovering(value.references(), in));
+    }
+}

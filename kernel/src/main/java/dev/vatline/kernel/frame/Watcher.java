@@ -1,0 +1,46 @@
+package dev.vatline.kernel.frame;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Names;
+
+/**
+ * Who is told when a promise settles.
+ *
+ * @param holder a vat that made the promise, and then the ticket is that promise; or a place that waits for its value;
+ *     or {@link Names#NONE}, and then the kernel finds the holder by the ticket
+ * @param carrier the position of the frame that brings the kernel the ticket, which the answer must follow, or
+ *     {@link Names#NONE}
+ * @param ran whether the watched promise is the result of a call that ran, so that no failure may say otherwise
+ * @param via the promises that it has come through
+ */
+public record Watcher(int kernel, long holder, long ticket, long carrier, boolean ran, long[] via) {
+    public static final Watcher PROBE = of(0, Names.NONE, Names.NONE);
+
+    /** For a vat or a place in the kernel that made its name. */
+    public static Watcher of(int kernel, long holder, long ticket) {
+        return new Watcher(kernel, holder, ticket, Names.NONE, false, Via.NONE);
+    }
+
+    /** This watcher, once it has gone past a result whose call may have run. */
+    public Watcher past(boolean callRan) {
+        return callRan && !ran ? new Watcher(kernel, holder, ticket, carrier, true, via) : this;
+    }
+
+    public Watcher through(long[] path) {
+        return new Watcher(kernel, holder, ticket, carrier, ran, path);
+    }
+
+    /** Whether it only looks for a cycle, and wants no answer. */
+    public boolean isProbe() {
+        return ticket == Names.NONE;
+    }
+
+    public void write(Encoder out) {
+        out.number(kernel).name(holder).name(ticket).name(carrier).flag(ran).names(via);
+    }
+
+    public static Watcher read(Decoder in) {
+        return new Watcher(in.below(Names.MAX_KERNELS), in.name(), in.name(), in.name(), in.flag(), in.names());
+    }
+}

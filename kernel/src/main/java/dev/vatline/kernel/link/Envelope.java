@@ -1,0 +1,56 @@
+package dev.vatline.kernel.link;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Frame;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A frame, its position, and the positions that it must follow. The position comes first, because the references inside
+ * the frame are described in terms of it.
+ */
+public final class Envelope {
+    private final int receiver;
+    private final long position;
+    private final long[] after;
+    private @Nullable Frame frame;
+
+    Envelope(int receiver, long position, long[] after) {
+        this.receiver = receiver;
+        this.position = position;
+        this.after = after;
+    }
+
+    public int receiver() {
+        return receiver;
+    }
+
+    public long position() {
+        return position;
+    }
+
+    long[] after() {
+        return after;
+    }
+
+    public Frame frame() {
+        return Objects.requireNonNull(frame, "an envelope was left empty");
+    }
+
+    /** Puts the frame in, and returns its position. */
+    public long fill(Frame contents) {
+        frame = contents;
+        return position;
+    }
+
+    void write(Encoder out) {
+        frame().write(out.names(after));
+    }
+
+    static Envelope read(int receiver, long position, Decoder in) {
+        Envelope envelope = new Envelope(receiver, position, in.names());
+        envelope.fill(Frame.read(in));
+        return envelope;
+    }
+}

@@ -1,0 +1,150 @@
+package dev.vatline.kernel.link;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a frame pass once everything in its {@code after} has passed, and parks it until then. A parked frame holds up
+ * only the frames that name it. A position has passed if its link has got that far and it is not parked, so no record
+ * is kept of delivered frames.
+ */
+public final class Gate {
+    private static final int FOR_POSITION = 0;
+    private static final int FOR_SEAM = 1;
+
+    /** How far the link from one kernel has got. */
+    private static final class Arrivals {
+        long received;
+        long parked;
+
+        /** No frame before this one is parked. */
+        long lowestParked;
+
+        void write(Encoder out) {
+            out.number(received).number(parked);
+        }
+
+        static Arrivals read(Decoder in) {
+            Arrivals arrivals = new Arrivals();
+            arrivals.received = in.number();
+            arrivals.parked = in.number();
+            return arrivals;
+        }
+    }
+
+    /** A parked frame, and the position of the one that was parked before it for the same obstacle. */
+    private record Parked(Envelope envelope, long next) {}
+
+    private final Agenda agenda;
+    private final Seams seams;
+    private final Table<Arrivals> arrivals;
+    private final Table<Parked> parked;
+    private final Table<Long> obstacles;
+
+    public Gate(Store store, Agenda agenda, Seams seams) {
+        this.agenda = agenda;
+        this.seams = seams;
+        arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
+        obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
+        parked = store.table(
+                Space.PARKED,
+                (it, out) -> {
+                    it.envelope.write(out.name(it.envelope.position()));
+                    out.name(it.next);
+                },
+                in -> new Parked(Envelope.read(store.kernel(), in.name(), in), in.name()));
+    }
+
+    /** Takes the next frame of a link. Returns whether it passes, and then it must be acted on at once. */
+    public boolean arrive(Envelope envelope) {
+        Arrivals link = arrivals.editOrAdd(Position.sender(envelope.position()), 0, Arrivals::new);
+        boolean passes = tryToPass(envelope, link);
+        link.received = Position.sequence(envelope.position());
+        return passes;
+    }
+
+    /** Does one step of an agenda's task. Returns a frame if it now passes, and then it must be acted on at once. */
+    public @Nullable Envelope release(Agenda.Task task) {
+        int kind = task.kind() == Agenda.Kind.SEAM ? FOR_SEAM : FOR_POSITION;
+        Long position = obstacles.remove(task.subject(), kind);
+        if (position == null) {
+            return null;
+        }
+        Parked frame = Objects.requireNonNull(parked.remove(position, 0));
+        if (frame.next != Position.NONE) {
+            obstacles.add(task.subject(), kind, frame.next);
+            agenda.add(task.kind(), task.subject());
+        }
+        Arrivals link = Objects.requireNonNull(arrivals.edit(Position.sender(position), 0));
+        link.parked--;
+        return tryToPass(frame.envelope, link) ? frame.envelope : null;
+    }
+
+    boolean hasPassed(long position) {
+        Arrivals link = arrivals.peek(Position.sender(position), 0);
+        if (link == null) {
+            return position == Position.NONE;
+        }
+        return Position.sequence(position) <= link.received && (link.parked == 0 || parked.peek(position, 0) == null);
+    }
+
+    /** The sequence number of the last frame that has come from a kernel. */
+    long received(int sender) {
+        Arrivals link = arrivals.peek(sender, 0);
+        return link == null ? 0 : link.received;
+    }
+
+    /** Every frame from a kernel up to this sequence number has passed. */
+    long passed(int sender) {
+        Arrivals link = arrivals.peek(sender, 0);
+        if (link == null || link.parked == 0) {
+            return received(sender);
+        }
+        long lowest = Position.of(sender, link.lowestParked);
+        if (parked.peek(lowest, 0) == null) {
+            Key end = new Key(Position.of(sender, link.received + 1), 0);
+            link.lowestParked = Position.sequence(
+                    parked.keys(new Key(lowest, 0), end, 1).getFirst().major());
+        }
+        return link.lowestParked - 1;
+    }
+
+    private boolean tryToPass(Envelope envelope, Arrivals link) {
+        long obstacle = firstUnpassed(envelope.after());
+        if (obstacle != Position.NONE) {
+            park(envelope, link, obstacle, FOR_POSITION);
+            return false;
+        }
+        if (envelope.frame() instanceof Frame.Splice splice && !seams.admits(splice)) {
+            park(envelope, link, splice.ticket(), FOR_SEAM);
+            return false;
+        }
+        if (obstacles.peek(envelope.position(), FOR_POSITION) != null) {
+            agenda.add(Agenda.Kind.POSITION, envelope.position());
+        }
+        return true;
+    }
+
+    private long firstUnpassed(long[] after) {
+        for (long position : after) {
+            if (!hasPassed(position)) {
+                return position;
+            }
+        }
+        return Position.NONE;
+    }
+
+    private void park(Envelope envelope, Arrivals link, long obstacle, int kind) {
+        Long next = obstacles.put(obstacle, kind, envelope.position());
+        parked.add(envelope.position(), 0, new Parked(envelope, next == null ? Position.NONE : next));
+        link.parked++;
+    }
+}

@@ -1,0 +1,142 @@
+package dev.vatline.kernel.link;
+
+import dev.vatline.kernel.Output;
+import dev.vatline.kernel.Settings;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides when to send what to one peer, over a network that may lose, repeat or reorder packets. It sends again from
+ * the first unacknowledged frame. Nothing here is stored: a new leader just starts from there.
+ */
+final class Link {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final int WINDOW_BYTES = 8 << 20;
+    private static final int DOUBTFUL_WINDOW_BYTES = 64 << 10;
+    private static final int PACKET_BYTES = 1 << 20;
+    private static final int MAX_DOUBLINGS = 2;
+
+    final int peer;
+    final Outbox outbox;
+    private final Settings settings;
+
+    /** Its key in the set of links that wait for a time. */
+    long scheduledMillis = NEVER;
+
+    boolean isTouched;
+
+    private long transmitted;
+    private long inFlightBytes;
+    private long owedBytes;
+    private long rewoundAt = -1;
+    private long transmitMillis = NEVER;
+    private long resendMillis = NEVER;
+    private int timeouts;
+    private boolean owesReply;
+    private boolean asks;
+    private boolean sawGap;
+    private boolean waitsForWindow;
+
+    Link(int peer, Outbox outbox, Settings settings) {
+        this.peer = peer;
+        this.outbox = outbox;
+        this.settings = settings;
+        transmitted = outbox.acknowledged();
+    }
+
+    long dueMillis() {
+        return Math.min(transmitMillis, resendMillis);
+    }
+
+    /** Sends what is waiting at the next seal, or lets it wait a little for other traffic. */
+    void transmitBy(long nowMillis, boolean isUrgent) {
+        transmitMillis = Math.min(transmitMillis, isUrgent ? nowMillis : nowMillis + settings.lazyMillis());
+    }
+
+    /** Notes that the peer should hear how far its frames have got. */
+    void oweReply(long nowMillis, int receivedBytes, boolean isUrgent) {
+        owesReply = true;
+        owedBytes += receivedBytes;
+        transmitBy(nowMillis, isUrgent || owedBytes >= WINDOW_BYTES / 8);
+    }
+
+    void reportGap(long nowMillis) {
+        sawGap = true;
+        oweReply(nowMillis, 0, true);
+    }
+
+    /** Starts again from the first unacknowledged frame, if the peer has anything left to confirm. */
+    void rewind(long nowMillis) {
+        if (outbox.passed() < outbox.sent()) {
+            transmitted = outbox.acknowledged();
+            rewoundAt = transmitted;
+            inFlightBytes = 0;
+            asks = true;
+            transmitBy(nowMillis, true);
+        }
+    }
+
+    void reroute(long nowMillis) {
+        timeouts = 0;
+        resendMillis = NEVER;
+        rewind(nowMillis);
+    }
+
+    void heard(Packet packet, long nowMillis) {
+        long before = outbox.acknowledged() + outbox.passed();
+        inFlightBytes = Math.max(0, inFlightBytes - outbox.acknowledge(packet.received(), packet.passed()));
+        transmitted = Math.max(transmitted, outbox.acknowledged());
+        if (outbox.acknowledged() + outbox.passed() > before) {
+            timeouts = 0;
+            resendMillis = outbox.passed() < transmitted ? nowMillis + settings.resendMillis() : NEVER;
+            if (waitsForWindow) {
+                transmitBy(nowMillis, true);
+            }
+        }
+        if (packet.sawGap() && packet.received() == outbox.acknowledged() && rewoundAt != packet.received()) {
+            rewind(nowMillis);
+        }
+        if (packet.asks()) {
+            oweReply(nowMillis, 0, true);
+        }
+    }
+
+    /** Puts out what is due. The outbox must have been sealed. */
+    void transmit(long nowMillis, Gate gate, List<Output> outputs) {
+        if (resendMillis <= nowMillis) {
+            timeouts++;
+            resendMillis = NEVER;
+            rewind(nowMillis);
+        }
+        if (transmitMillis > nowMillis) {
+            return;
+        }
+        for (List<Bundle> bundles = nextBundles(); !bundles.isEmpty() || owesReply || asks; bundles = nextBundles()) {
+            Packet packet =
+                    new Packet(gate.received(peer), gate.passed(peer), outbox.acknowledged(), asks, sawGap, bundles);
+            outputs.add(new Output.ForKernel(peer, packet.encode(), asks || !bundles.isEmpty()));
+            owesReply = false;
+            asks = false;
+            sawGap = false;
+            owedBytes = 0;
+        }
+        transmitMillis = NEVER;
+        waitsForWindow = transmitted < outbox.sent();
+        if (resendMillis == NEVER && outbox.passed() < outbox.sent()) {
+            resendMillis = nowMillis + (settings.resendMillis() << Math.min(timeouts, MAX_DOUBLINGS));
+        }
+    }
+
+    private List<Bundle> nextBundles() {
+        List<Bundle> bundles = new ArrayList<>();
+        boolean isDoubtful = timeouts > 0;
+        long limit = Math.min(inFlightBytes + PACKET_BYTES, isDoubtful ? DOUBTFUL_WINDOW_BYTES : WINDOW_BYTES);
+        while (transmitted < outbox.sent() && inFlightBytes < limit) {
+            Bundle bundle = outbox.bundleAfter(transmitted);
+            bundles.add(bundle);
+            transmitted = bundle.lastSequence();
+            inFlightBytes += bundle.bytes().length;
+        }
+        return bundles;
+    }
+}

@@ -1,0 +1,97 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.store.Store;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Merges references that have arrived into a c-list, which has one entry for each name however often it comes. */
+public final class Adoption {
+    private final int self;
+    private final Handles handles;
+    private final CLists clists;
+    private final Transit transit;
+    private final Shortening shortening;
+    private final Loops loops;
+
+    public Adoption(Store store, Handles handles, CLists clists, Transit transit, Shortening shortening, Loops loops) {
+        this.self = store.kernel();
+        this.handles = handles;
+        this.clists = clists;
+        this.transit = transit;
+        this.shortening = shortening;
+        this.loops = loops;
+    }
+
+    /** Adopts copies. Each leaves again at the end of the step, unless the holder has mentioned it by then. */
+    public void adopt(long holder, List<Copy> arrived) {
+        if (arrived.isEmpty()) {
+            return;
+        }
+        List<Copy> copies = transit.collect(arrived);
+        for (Copy copy : copies) {
+            if (copy instanceof Copy.OfObject object) {
+                clists.adopt(holder, object);
+            } else if (copy instanceof Copy.OfPromise promise) {
+                adopt(holder, promise);
+            }
+        }
+        // Values can mention each other, so all their entries must exist before any settles.
+        List<Copy.Settled> settled = new ArrayList<>();
+        for (Copy copy : copies) {
+            if (copy instanceof Copy.Settled promise) {
+                settled.add(promise);
+                if (clists.peek(holder, promise.name()) == null) {
+                    Entry entry = clists.add(holder, new Handle(promise.name(), self, Fence.NONE, 0));
+                    entry.isShared = Via.contains(promise.via(), promise.name());
+                }
+            }
+        }
+        settled.removeIf(
+                promise -> !shortening.settle(holder, promise.name(), promise.outcome(), promise.via(), false));
+        if (!settled.isEmpty()) {
+            loops.look(holder, settled.stream().mapToLong(Copy::name).toArray());
+        }
+    }
+
+    /** Tells a holder the answer to its own watch, unless it has let the promise go or has heard already. */
+    public void tell(long holder, long promise, long ticket, Answer answer) {
+        Entry entry = clists.peek(holder, promise);
+        if (entry == null || !entry.isUnresolved() || entry.ticket != ticket) {
+            transit.discard(answer.copies());
+            return;
+        }
+        adopt(holder, answer.copies());
+        if (shortening.settle(holder, promise, answer.outcome(), answer.via(), true)
+                && !answer.copies().isEmpty()) {
+            loops.look(holder, new long[] {promise});
+        }
+    }
+
+    private void adopt(long holder, Copy.OfPromise copy) {
+        Entry arrived = new Entry(Handle.of(copy));
+        arrived.ticket = copy.ticket();
+        arrived.follows = copy.followsCalls() ? Entry.Follows.UNTIL_ANSWER : Entry.Follows.NOBODY;
+        Entry entry = clists.edit(holder, copy.name());
+        if (entry == null) {
+            entry = clists.add(holder, arrived.handle);
+            entry.ticket = arrived.ticket;
+            entry.follows = arrived.follows;
+            transit.own(copy.ticket(), holder, copy.name());
+        } else if (entry.outcome != null) {
+            entry.lastFrame = shortening.leaveOldPath(holder, arrived, entry.outcome, false);
+            entry.handle.home = copy.home();
+        } else {
+            if (copy.followsCalls()) {
+                handles.follow(entry.handle, arrived.handle.fence);
+                entry.follows = Entry.Follows.UNTIL_CLOSE;
+            }
+            handles.close(arrived.handle, copy.ticket(), Frame.Reach.WATCH);
+        }
+        entry.isShared = true;
+    }
+}

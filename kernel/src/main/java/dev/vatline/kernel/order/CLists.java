@@ -1,0 +1,179 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every holder's c-list: the names that it may use. A holder is a vat, or a place whose value contains references.
+ *
+ * <p>An entry stays while something of its holder's mentions it. Whatever may have lost its last mention is noted here,
+ * and {@link Retirement} looks at it when the step is over, so that the order of changes within a step does not matter.
+ */
+public final class CLists {
+    private static final long[] NO_NAMES = {};
+
+    /** How many entries there are of each kind. */
+    public record Sizes(long objects, long unresolved, long settled) {}
+
+    private final Handles handles;
+    private final Table<Entry> entries;
+    private final Table<Sizes> sizes;
+    private final Deque<Key> doubtful = new ArrayDeque<>();
+    private long objects;
+    private long settled;
+
+    public CLists(Store store, Handles handles) {
+        this.handles = handles;
+        entries = store.table(Space.ENTRIES, Entry::write, Entry::read);
+        sizes = store.table(
+                Space.ENTRY_COUNTS,
+                (it, out) -> out.number(it.objects).number(it.unresolved).number(it.settled),
+                in -> new Sizes(in.number(), in.number(), in.number()));
+        Sizes stored = storedSizes();
+        objects = stored.objects;
+        settled = stored.settled;
+    }
+
+    public @Nullable Entry peek(long holder, long name) {
+        return entries.peek(holder, name);
+    }
+
+    public @Nullable Entry edit(long holder, long name) {
+        return entries.edit(holder, name);
+    }
+
+    /** An entry to change. If the holder has no grip on the name, it must be a host or one of this kernel's objects. */
+    public Entry use(long holder, long name) {
+        Entry entry = entries.edit(holder, name);
+        if (Names.isPromise(name) || (entry != null && entry.handle.weight > 0)) {
+            return Objects.requireNonNull(entry);
+        }
+        return adopt(holder, handles.mint(name, Fence.NONE));
+    }
+
+    /** Up to {@code limit} of a holder's names, from {@code first} up. */
+    public long[] names(long holder, long first, int limit) {
+        return entries.minors(holder, first, limit);
+    }
+
+    public void mention(long holder, long name) {
+        use(holder, name).mentions++;
+    }
+
+    public void mention(long holder, long[] names) {
+        for (long name : names) {
+            mention(holder, name);
+        }
+    }
+
+    public void unmention(long holder, long name) {
+        Entry entry = entries.edit(holder, name);
+        if (entry != null && (--entry.mentions == 0 || entry.mayLoop)) {
+            doubt(holder, name);
+        }
+    }
+
+    public void unmention(long holder, long[] names) {
+        for (long name : names) {
+            unmention(holder, name);
+        }
+    }
+
+    /**
+     * Replaces the mentions of one saved value with those of another, and touches only the entries that differ.
+     *
+     * @param owner the object that saves it. An object does not keep itself alive.
+     */
+    public void replace(long holder, long owner, @Nullable Value before, @Nullable Value after) {
+        long[] gone = before == null ? NO_NAMES : before.references();
+        long[] come = after == null ? NO_NAMES : after.references();
+        if (Arrays.equals(gone, come)) {
+            return;
+        }
+        gone = sortedWithout(gone, owner);
+        come = sortedWithout(come, owner);
+        for (int g = 0, c = 0; g < gone.length || c < come.length; ) {
+            if (c == come.length || (g < gone.length && gone[g] < come[c])) {
+                unmention(holder, gone[g++]);
+            } else if (g == gone.length || come[c] < gone[g]) {
+                mention(holder, come[c++]);
+            } else {
+                g++;
+                c++;
+            }
+        }
+    }
+
+    public Sizes sizes() {
+        return new Sizes(objects, entries.size() - objects - settled, settled);
+    }
+
+    /** Stores the sizes. */
+    public void seal() {
+        if (!sizes().equals(storedSizes())) {
+            sizes.put(0, 0, sizes());
+        }
+    }
+
+    Entry adopt(long holder, Copy.OfObject copy) {
+        Entry entry = entries.edit(holder, copy.name());
+        if (entry == null) {
+            entry = add(holder, new Handle(copy.name(), Names.maker(copy.name()), Fence.NONE, 0));
+        } else if (entry.mentions == 0) {
+            doubt(holder, copy.name());
+        }
+        handles.join(entry.handle, copy);
+        return entry;
+    }
+
+    Entry add(long holder, Handle handle) {
+        objects += Names.isPromise(handle.name) ? 0 : 1;
+        doubt(holder, handle.name);
+        return entries.add(holder, handle.name, new Entry(handle));
+    }
+
+    void markSettled(long holder, Entry entry, Outcome outcome) {
+        entry.outcome = outcome;
+        settled++;
+        mention(holder, outcome.references());
+        doubt(holder, entry.handle.name);
+    }
+
+    void remove(long holder, Entry entry) {
+        entries.remove(holder, entry.handle.name);
+        objects -= Names.isPromise(entry.handle.name) ? 0 : 1;
+        if (entry.outcome != null) {
+            settled--;
+            unmention(holder, entry.outcome.references());
+        }
+    }
+
+    void doubt(long holder, long name) {
+        doubtful.add(new Key(holder, name));
+    }
+
+    @Nullable
+    Key takeDoubtful() {
+        return doubtful.poll();
+    }
+
+    private Sizes storedSizes() {
+        return Objects.requireNonNullElse(sizes.peek(0, 0), new Sizes(0, 0, 0));
+    }
+
+    private static long[] sortedWithout(long[] names, long owner) {
+        return Arrays.stream(names).filter(name -> name != owner).sorted().toArray();
+    }
+}

@@ -1,0 +1,46 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+
+/** An object or a resolver, at its home. */
+public final class Export {
+    final long vat;
+
+    /** The weights of all its handles, and one for each saved message to it. */
+    long count;
+
+    /** The promise that a resolver has yet to decide. */
+    long promise;
+
+    /** One more than the index of the mail that may collect it. Earlier such mail could be ahead of a call. */
+    long collectedBy;
+
+    boolean hasRows;
+
+    Export(long vat, long promise) {
+        this.vat = vat;
+        this.promise = promise;
+    }
+
+    /** {@link Names#NONE} for a resolver. */
+    public long vat() {
+        return vat;
+    }
+
+    public boolean hasRows() {
+        return hasRows;
+    }
+
+    void write(Encoder out) {
+        out.name(vat).name(promise).number(count).number(collectedBy).flag(hasRows);
+    }
+
+    static Export read(Decoder in) {
+        Export export = new Export(in.name(), in.name());
+        export.count = in.number();
+        export.collectedBy = in.number();
+        export.hasRows = in.flag();
+        return export;
+    }
+}

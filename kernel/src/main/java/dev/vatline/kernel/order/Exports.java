@@ -1,0 +1,91 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Names;
+import org.jspecify.annotations.Nullable;
+
+/** The objects and resolvers whose home is here, and their counts. */
+public final class Exports {
+    private final Table<Export> exports;
+    private final Mailboxes mailboxes;
+    private final long host;
+    private final Export hostExport;
+
+    public Exports(Store store, Mailboxes mailboxes) {
+        this.mailboxes = mailboxes;
+        exports = store.table(Space.EXPORTS, Export::write, Export::read);
+        host = Names.host(store.kernel());
+        hostExport = new Export(Names.systemVat(store.kernel()), Names.NONE);
+    }
+
+    public void addObject(long object, long vat) {
+        exports.add(object, 0, new Export(vat, Names.NONE));
+    }
+
+    public void addResolver(long resolver, long promise) {
+        exports.add(resolver, 0, new Export(Names.NONE, promise));
+    }
+
+    public @Nullable Export find(long name) {
+        return name == host ? hostExport : exports.peek(name, 0);
+    }
+
+    public void noteRows(long object) {
+        Export export = exports.edit(object, 0);
+        if (export != null) {
+            export.hasRows = true;
+        }
+    }
+
+    public void hold(long name, long weight) {
+        Export export = exports.edit(name, 0);
+        if (export != null) {
+            export.count += weight;
+        }
+    }
+
+    /**
+     * Subtracts from a count. An object that nothing holds is collected behind the calls in its vat's inbox.
+     *
+     * @return the promise that a resolver leaves undecided for ever, or {@link Names#NONE}
+     */
+    public long release(long name, long weight) {
+        Export export = exports.edit(name, 0);
+        if (export == null) {
+            return Names.NONE;
+        }
+        export.count -= weight;
+        if (export.count > 0) {
+            return Names.NONE;
+        }
+        if (mailboxes.isOpen(export.vat)) {
+            export.collectedBy = mailboxes.post(export.vat, new Mail.Unheld(name)) + 1;
+        } else {
+            exports.remove(name, 0);
+        }
+        return export.promise;
+    }
+
+    /** Whether the {@link Mail.Unheld} at this index still speaks for an object. */
+    public boolean isUnheld(long object, long mailIndex) {
+        Export export = exports.peek(object, 0);
+        return export != null && export.count <= 0 && export.collectedBy == mailIndex + 1;
+    }
+
+    public void remove(long object) {
+        exports.remove(object, 0);
+    }
+
+    /** Uses a resolver up, and returns its promise, or {@link Names#NONE} if it had been used. */
+    long takePromise(long resolver) {
+        Export export = exports.edit(resolver, 0);
+        if (export == null) {
+            return Names.NONE;
+        }
+        long promise = export.promise;
+        export.promise = Names.NONE;
+        return promise;
+    }
+}

@@ -1,0 +1,157 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.List;
+import java.util.Objects;
+
+/** What a place does with the calls, watches and closes that reach it. */
+public final class Forwarding {
+    private static final int STEP_FRAMES = 16;
+
+    private final Handles handles;
+    private final Transit transit;
+    private final Packing packing;
+    private final Places places;
+    private final Replies replies;
+    private final Relay relay;
+
+    public Forwarding(Handles handles, Transit transit, Packing packing, Places places, Replies replies, Relay relay) {
+        this.handles = handles;
+        this.transit = transit;
+        this.packing = packing;
+        this.places = places;
+        this.replies = replies;
+        this.relay = relay;
+    }
+
+    /** Does one step of an agenda's task. Watchers go last, so that their answers follow every call that was held. */
+    public void drain(long promise) {
+        Place place = places.edit(promise);
+        if (place == null) {
+            return;
+        }
+        for (int i = 0; i < STEP_FRAMES; i++) {
+            if (!place.held.isEmpty()) {
+                forward(promise, place, places.held.pop(promise, place.held));
+            } else if (!place.watchers.isEmpty()) {
+                forward(promise, place, Objects.requireNonNull(places.watchers.pop(place.watchers)));
+            }
+        }
+        place.isScheduled = false;
+        places.tend(promise, place);
+    }
+
+    void call(Call call, Place place) {
+        enqueue(call.target(), place, call);
+    }
+
+    void watch(Frame.Watch watch, Place place) {
+        place.count += watch.holds() ? 1 : 0;
+        if (place.isResolved() && (place.held.isEmpty() || watch.watcher().isProbe())) {
+            forward(watch.target(), place, watch.watcher());
+        } else if (!watch.watcher().isProbe()) {
+            places.watchers.add(place.watchers, watch.watcher());
+        }
+        places.tend(watch.target(), place);
+    }
+
+    void close(Frame.Close close, Place place) {
+        place.count -= close.drops() ? 1 : 0;
+        boolean isCancelled = places.watchers.remove(place.watchers, close.ticket()) != null;
+        if (close.reach() != Frame.Reach.WATCH) {
+            enqueue(close.target(), place, close);
+            return;
+        }
+        if (place.isResolved() && !isCancelled) {
+            forward(close.target(), place, close);
+        }
+        places.tend(close.target(), place);
+    }
+
+    /** While a resolved place is draining, each arrival pushes one frame out, so that a stream cannot outrun it. */
+    private void enqueue(long promise, Place place, Frame frame) {
+        if (place.isResolved() && place.held.isEmpty()) {
+            forward(promise, place, frame);
+        } else {
+            places.held.push(promise, place.held, frame);
+            if (place.isResolved()) {
+                forward(promise, place, places.held.pop(promise, place.held));
+            }
+        }
+        places.tend(promise, place);
+    }
+
+    private void forward(long promise, Place place, Frame frame) {
+        if (frame instanceof Call call) {
+            forward(place, call, pass(promise, place, call.via()));
+        } else if (frame instanceof Frame.Close close) {
+            long[] via = pass(promise, place, close.via());
+            Handle next = place.forwarder;
+            if (next != null && (Names.isPromise(next.name) || close.reach() != Frame.Reach.WATCH)) {
+                Frame onward = new Frame.Close(next.name, false, close.ticket(), close.reach(), via);
+                handles.emit(next, Handles.orderOf(close.reach()), onward);
+            }
+        }
+    }
+
+    private void forward(Place place, Call call, long[] via) {
+        if (place.forwarder == null) {
+            replies.reject(call, place.value instanceof Outcome.Failure failure ? failure : Errors.notCallable());
+        } else if (call.lineage().closesRing(place.lineage)) {
+            replies.reject(call, Errors.waitsForItself());
+        } else if (via.length > Limits.PATH_PROMISES) {
+            replies.reject(call, Errors.pathTooLong());
+        } else {
+            Relay.Draft draft = new Relay.Draft(
+                    place.forwarder,
+                    Handles.Order.FENCED,
+                    via,
+                    call.tag(),
+                    call.lineage().behind(place.lineage),
+                    carrier -> transit.move(call.steps(), carrier),
+                    call.context());
+            relay.relay(draft, call.reply(), false);
+        }
+    }
+
+    private void forward(long promise, Place place, Watcher arrived) {
+        long[] via = pass(promise, place, arrived.via());
+        Watcher watcher = arrived.past(place.ran).through(via);
+        Handle next = place.forwarder;
+        boolean isTooLong = via.length > Limits.PATH_PROMISES;
+        if (next != null && Names.isPromise(next.name) && !isTooLong) {
+            Frame onward = new Frame.Watch(next.name, false, watcher);
+            handles.emit(next, watcher.isProbe() ? Handles.Order.LAZY : Handles.Order.ASIDE, onward);
+        } else if (!watcher.isProbe()) {
+            replies.answer(
+                    watcher,
+                    carrier -> isTooLong ? Answer.of(Errors.pathTooLong()) : answer(promise, place, via, carrier));
+        }
+    }
+
+    private Answer answer(long promise, Place place, long[] via, Carrier carrier) {
+        Handle object = place.forwarder;
+        return object != null
+                ? new Answer(new Outcome.Reference(object.name), List.of(handles.split(object)), via)
+                : packing.answer(promise, new Packing.Known(Objects.requireNonNull(place.value), Via.NONE), carrier);
+    }
+
+    /** A frame's {@code via} once it has gone through a place. A frame that has been here before has found a cycle. */
+    private long[] pass(long promise, Place place, long[] via) {
+        if (place.isHidden) {
+            return Via.join(via, place.via);
+        }
+        if (Via.contains(via, promise)) {
+            places.breakCycle(place);
+        }
+        return Via.join(Via.join(via, new long[] {promise}), place.via);
+    }
+}

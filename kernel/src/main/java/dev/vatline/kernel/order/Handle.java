@@ -1,0 +1,63 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.turn.Names;
+
+/** One holder's grip on an object or a promise: part of a c-list entry, or a forwarder's own. */
+public final class Handle {
+    final long name;
+
+    /** Unknown, and of no use, for a promise that had settled before it arrived. */
+    int home;
+
+    /** What the next frame, and whoever is given this reference, must follow. */
+    long[] fence;
+
+    /** The last frame that the holder's next one must follow, but that nobody else need wait for. */
+    long aside = Position.NONE;
+
+    /** How much of the home's count this handle owns. At most one for a promise, and zero once it is let go. */
+    long weight;
+
+    /** The frame that asked the home for more weight, until that weight is added. */
+    long refill = Position.NONE;
+
+    Handle(long name, int home, long[] fence, long weight) {
+        this.name = name;
+        this.home = home;
+        this.fence = fence;
+        this.weight = weight;
+    }
+
+    static Handle of(Copy.OfObject copy) {
+        return new Handle(copy.name(), Names.maker(copy.name()), copy.fence(), copy.weight());
+    }
+
+    static Handle of(Copy.OfPromise copy) {
+        return new Handle(copy.name(), copy.home(), Fence.of(copy.watch()), 1);
+    }
+
+    static Handle of(Resolution.Onward onward) {
+        return new Handle(onward.promise(), onward.home(), Fence.of(onward.hold()), 1);
+    }
+
+    public int home() {
+        return home;
+    }
+
+    void write(Encoder out) {
+        out.name(name).number(home).names(fence).number(weight).name(aside).name(refill);
+    }
+
+    static Handle read(Decoder in) {
+        Handle handle = new Handle(in.name(), in.count(), in.names(), in.number());
+        handle.aside = in.name();
+        handle.refill = in.name();
+        return handle;
+    }
+}

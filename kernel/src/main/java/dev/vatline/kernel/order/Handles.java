@@ -1,0 +1,156 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Names;
+
+/**
+ * Sends frames through handles, and splits and joins their weights.
+ *
+ * <p>An object's count is the sum of its handles' weights. A giver parts with some of its own, so passing an idle object
+ * sends nothing to its home, and a giver that is cut off from there delays nobody.
+ */
+public final class Handles {
+    /** How a frame relates to the handle's fence. Every kind follows the fence. */
+    enum Order {
+        /** It becomes the fence. */
+        FENCED,
+        /** Only the holder's own later frames follow it. */
+        ASIDE,
+        /** As {@link #ASIDE}, and it can wait for other traffic to ride on. */
+        LAZY
+    }
+
+    /** What a handle asks its home for when it runs low. */
+    static final long REFILL_WEIGHT = 1L << 32;
+
+    private static final long MINTED_WEIGHT = 1L << 24;
+    private static final long LOW_WEIGHT = 1L << 10;
+    private static final long EXCESS_WEIGHT = 1L << 36;
+    private static final int WIDEST_FENCE = 8;
+
+    private final int self;
+    private final Links links;
+    private final Exports exports;
+
+    public Handles(Store store, Links links, Exports exports) {
+        this.self = store.kernel();
+        this.links = links;
+        this.exports = exports;
+    }
+
+    /** Takes the next position through a handle. */
+    Envelope post(Handle handle, Order order) {
+        prune(handle);
+        Envelope envelope = links.post(handle.home, Fence.with(handle.fence, handle.aside), order != Order.LAZY);
+        if (order == Order.FENCED) {
+            handle.fence = Fence.of(envelope.position());
+            handle.aside = Position.NONE;
+        } else {
+            handle.aside = envelope.position();
+        }
+        return envelope;
+    }
+
+    long emit(Handle handle, Order order, Frame frame) {
+        return post(handle, order).fill(frame);
+    }
+
+    /** New weight for a host, which is not counted, or for an object whose home is here. */
+    Copy.OfObject mint(long name, long[] fence) {
+        if (!Names.isHost(name)) {
+            exports.hold(name, MINTED_WEIGHT);
+        }
+        return new Copy.OfObject(name, Names.isHost(name) ? 1 : MINTED_WEIGHT, fence);
+    }
+
+    /** Forks an object's handle, for someone else to adopt. */
+    Copy.OfObject split(Handle handle) {
+        prune(handle);
+        if (handle.home == self || Names.isHost(handle.name)) {
+            return mint(handle.name, handle.fence);
+        }
+        if (handle.refill == Position.NONE && handle.weight < LOW_WEIGHT) {
+            handle.refill = emit(handle, Order.LAZY, new Frame.Count(handle.name, REFILL_WEIGHT));
+        }
+        if (handle.refill != Position.NONE) {
+            takeRefill(handle);
+        }
+        long share = (long) Math.sqrt((double) handle.weight);
+        handle.weight -= share;
+        return new Copy.OfObject(handle.name, share, handle.fence);
+    }
+
+    /** Forks a promise's handle, for a place that will forward to it. */
+    Resolution.Onward fork(Handle handle) {
+        long hold = emit(handle, Order.FENCED, new Frame.Count(handle.name, 1));
+        return new Resolution.Onward(handle.name, handle.home, hold);
+    }
+
+    /** Adds a copy of the same object to a handle. */
+    void join(Handle handle, Copy.OfObject copy) {
+        handle.weight += copy.weight();
+        follow(handle, copy.fence());
+        if (handle.weight > EXCESS_WEIGHT) {
+            emit(handle, Order.LAZY, new Frame.Count(handle.name, REFILL_WEIGHT - handle.weight));
+            handle.weight = REFILL_WEIGHT;
+        }
+    }
+
+    /** Makes a handle's next frame follow more positions. */
+    void follow(Handle handle, long[] fence) {
+        handle.fence = Fence.union(handle.fence, fence);
+        prune(handle);
+        if (handle.fence.length > WIDEST_FENCE) {
+            emit(handle, Order.FENCED, new Frame.Count(handle.name, 0));
+        }
+    }
+
+    /** Gives a handle's weight back to its home, and returns the position of that frame. */
+    long drop(Handle handle) {
+        long weight = handle.weight + (handle.refill == Position.NONE ? 0 : REFILL_WEIGHT);
+        handle.weight = 0;
+        handle.refill = Position.NONE;
+        return emit(handle, Order.LAZY, new Frame.Count(handle.name, -weight));
+    }
+
+    /** Gives up a promise's handle together with its watch, and returns the position of that frame. */
+    long close(Handle handle, long ticket, Frame.Reach reach) {
+        handle.weight = 0;
+        return emit(handle, orderOf(reach), new Frame.Close(handle.name, true, ticket, reach, Via.NONE));
+    }
+
+    static Order orderOf(Frame.Reach reach) {
+        return reach == Frame.Reach.MARKER ? Order.ASIDE : Order.LAZY;
+    }
+
+    /** Forgets the positions that are known to have passed. */
+    void prune(Handle handle) {
+        if (handle.fence.length > 0) {
+            handle.fence = Fence.without(handle.fence, position -> links.isKnownPassed(handle.home, position));
+        }
+        if (handle.aside != Position.NONE && links.isKnownPassed(handle.home, handle.aside)) {
+            handle.aside = Position.NONE;
+        }
+    }
+
+    /** Weight that the home may not have counted yet is used only as a last resort, and then behind a fence. */
+    private void takeRefill(Handle handle) {
+        if (!links.isKnownPassed(handle.home, handle.refill)) {
+            if (handle.weight > 1) {
+                return;
+            }
+            handle.fence = Fence.with(handle.fence, handle.refill);
+            links.hurry(handle.home);
+        }
+        handle.weight += REFILL_WEIGHT;
+        handle.refill = Position.NONE;
+    }
+}

@@ -1,0 +1,37 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
+
+/** What waits in a vat's inbox. */
+public sealed interface Mail {
+    /** A call that has passed the gate. */
+    record Delivery(Call call) implements Mail {}
+
+    /** The answer to the vat's watch on a promise. */
+    record Told(long promise, long ticket, Answer answer) implements Mail {}
+
+    /** One of the vat's objects had a count of zero. */
+    record Unheld(long object) implements Mail {}
+
+    default void write(Encoder out) {
+        switch (this) {
+            case Delivery(Call call) -> call.writeFields(out.tag(0));
+            case Told told ->
+                told.answer.writeFields(out.tag(1).name(told.promise).name(told.ticket));
+            case Unheld(long object) -> out.tag(2).name(object);
+        }
+    }
+
+    static Mail read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 -> new Delivery(Call.readFields(in));
+            case 1 -> new Told(in.name(), in.name(), Answer.readFields(in));
+            case 2 -> new Unheld(in.name());
+            default -> throw Decoder.unknown("mail", tag);
+        };
+    }
+}

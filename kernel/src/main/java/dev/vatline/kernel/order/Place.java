@@ -1,0 +1,80 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Lineage;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.store.Roster;
+import dev.vatline.kernel.store.Span;
+import dev.vatline.kernel.turn.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** A promise at its home: a queue until it is resolved, and then a forwarder or a plain value. */
+final class Place {
+    /** Whether only a forwarder knows of it. */
+    final boolean isHidden;
+
+    /** Of the call whose result it is. */
+    final Lineage lineage;
+
+    /** How many handles there are to it. */
+    long count = 1;
+
+    Span held = new Span();
+    Roster<Watcher> watchers = new Roster<>();
+
+    /** Set once it is resolved to an object or a promise. A forwarder never shortens. */
+    @Nullable
+    Handle forwarder;
+
+    /** Set once it is resolved to data or a failure. The references in data are in a c-list of the place's own. */
+    @Nullable
+    Outcome value;
+
+    /** The settled promises that it was resolved through. */
+    long[] via = Via.NONE;
+
+    /** Whether it is the result of a call that ran. */
+    boolean ran;
+
+    boolean isScheduled;
+
+    Place(boolean isHidden, Lineage lineage) {
+        this.isHidden = isHidden;
+        this.lineage = lineage;
+    }
+
+    boolean isResolved() {
+        return forwarder != null || value != null;
+    }
+
+    /** Whether nobody waits in it, and nobody can come. */
+    boolean isUnwanted() {
+        return count <= 0 && held.isEmpty() && watchers.isEmpty();
+    }
+
+    void write(Encoder out) {
+        lineage.write(out.flag(isHidden));
+        held.write(out.number(count));
+        watchers.write(out, Watcher::write);
+        out.optional(forwarder, Handle::write)
+                .optional(value, Outcome::write)
+                .names(via)
+                .flag(ran)
+                .flag(isScheduled);
+    }
+
+    static Place read(Decoder in) {
+        Place place = new Place(in.flag(), Lineage.read(in));
+        place.count = in.number();
+        place.held = Span.read(in);
+        place.watchers = Roster.read(in, Watcher::read);
+        place.forwarder = in.optional(Handle::read);
+        place.value = in.optional(Outcome::read);
+        place.via = in.names();
+        place.ran = in.flag();
+        place.isScheduled = in.flag();
+        return place;
+    }
+}

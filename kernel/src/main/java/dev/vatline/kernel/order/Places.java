@@ -1,0 +1,129 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Lineage;
+import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Queues;
+import dev.vatline.kernel.store.Rosters;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** The promises whose home is here: how they are made, resolved and retired. {@link Forwarding} moves what they hold. */
+public final class Places {
+    final Queues<Frame> held;
+    final Rosters<Watcher> watchers;
+
+    private final Agenda agenda;
+    private final Handles handles;
+    private final CLists clists;
+    private final Transit transit;
+    private final Adoption adoption;
+    private final Table<Place> places;
+
+    public Places(Store store, Agenda agenda, Handles handles, CLists clists, Transit transit, Adoption adoption) {
+        this.agenda = agenda;
+        this.handles = handles;
+        this.clists = clists;
+        this.transit = transit;
+        this.adoption = adoption;
+        places = store.table(Space.PLACES, Place::write, Place::read);
+        held = new Queues<>(store.table(Space.HELD, Frame::write, Frame::read));
+        watchers = new Rosters<>(store, Space.WATCHERS, Watcher::ticket, Watcher::write, Watcher::read);
+    }
+
+    /** Makes a place with a count of one. */
+    Place add(long promise, boolean isHidden, Lineage lineage) {
+        return places.editOrAdd(promise, 0, () -> new Place(isHidden, lineage));
+    }
+
+    @Nullable
+    Place edit(long promise) {
+        return places.edit(promise, 0);
+    }
+
+    /**
+     * Resolves a place. What it holds moves on in later steps.
+     *
+     * @param ran whether it is the result of a call that ran
+     */
+    void resolve(long promise, Resolution resolution, boolean ran) {
+        Place place = edit(promise);
+        if (place == null || place.isResolved()) {
+            transit.discard(resolution);
+            return;
+        }
+        place.ran |= ran;
+        switch (resolution) {
+            case Resolution.Onward onward -> place.forwarder = Handle.of(onward);
+            case Answer answer -> {
+                place.via = answer.via();
+                if (answer.outcome() instanceof Outcome.Reference) {
+                    place.forwarder = Handle.of((Copy.OfObject) answer.copies().getFirst());
+                } else {
+                    adoption.adopt(promise, answer.copies());
+                    clists.mention(promise, answer.outcome().references());
+                    place.value = answer.outcome();
+                }
+            }
+        }
+        tend(promise, place);
+    }
+
+    /**
+     * As {@link #resolve}, to something that a program chose, which may lead back here. A watch that goes round a cycle
+     * breaks it, so if the place has none to send on, one goes that answers to nobody.
+     */
+    void decide(long promise, Resolution resolution, boolean ran) {
+        resolve(promise, resolution, ran);
+        Place place = resolution instanceof Resolution.Onward ? edit(promise) : null;
+        if (place != null && place.forwarder != null && place.watchers.isEmpty()) {
+            Frame probe = new Frame.Watch(place.forwarder.name, false, Watcher.PROBE);
+            handles.emit(place.forwarder, Handles.Order.LAZY, probe);
+        }
+    }
+
+    /** Removes a place that is unresolved, if nobody will ever want its outcome. Returns whether it is gone. */
+    boolean removeIfUnwanted(long promise) {
+        Place place = places.peek(promise, 0);
+        if (place != null && (place.isResolved() || !place.isUnwanted())) {
+            return false;
+        }
+        places.remove(promise, 0);
+        return true;
+    }
+
+    /** Turns a forwarder that is part of a cycle into a broken promise. */
+    void breakCycle(Place place) {
+        if (place.forwarder != null) {
+            handles.drop(place.forwarder);
+            place.forwarder = null;
+            place.value = Errors.cycle();
+        }
+    }
+
+    /** After any change to a place: schedules what it still holds, or retires it. */
+    void tend(long promise, Place place) {
+        if (!place.isResolved()) {
+            return;
+        }
+        if (place.isUnwanted()) {
+            places.remove(promise, 0);
+            if (place.forwarder != null) {
+                handles.drop(place.forwarder);
+            } else if (place.value != null) {
+                clists.unmention(promise, place.value.references());
+            }
+        } else if (!place.isScheduled && !(place.held.isEmpty() && place.watchers.isEmpty())) {
+            place.isScheduled = true;
+            agenda.add(Agenda.Kind.PLACE, promise);
+        }
+    }
+}

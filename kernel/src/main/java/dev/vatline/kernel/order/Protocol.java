@@ -1,0 +1,51 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.link.Gate;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.link.Seams;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.function.Consumer;
+
+/** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */
+public final class Protocol {
+    public final Links links;
+    public final Exports exports;
+    final Handles handles;
+    public final CLists clists;
+    public final Transit transit;
+    final Packing packing;
+    public final Shortening shortening;
+    public final Adoption adoption;
+    public final Retirement retirement;
+    final Places places;
+    public final Replies replies;
+    public final Forwarding forwarding;
+    public final Sending sending;
+    public final Router router;
+
+    /** {@code unobserved} gets each rejection that nobody is waiting for. */
+    public Protocol(
+            Store store, Settings settings, Agenda agenda, Mailboxes mailboxes, Consumer<Outcome.Failure> unobserved) {
+        Seams seams = new Seams(store, agenda);
+        Gate gate = new Gate(store, agenda, seams);
+        links = new Links(store, settings, gate);
+        exports = new Exports(store, mailboxes);
+        handles = new Handles(store, links, exports);
+        clists = new CLists(store, handles);
+        transit = new Transit(store, handles);
+        packing = new Packing(handles, clists, transit);
+        shortening = new Shortening(handles, clists, transit, mailboxes);
+        Loops loops = new Loops(clists);
+        adoption = new Adoption(store, handles, clists, transit, shortening, loops);
+        retirement = new Retirement(store, agenda, links, handles, clists, shortening, loops);
+        places = new Places(store, agenda, handles, clists, transit, adoption);
+        replies = new Replies(store, links, handles, clists, transit, packing, places, unobserved);
+        Relay relay = new Relay(store, handles, transit, places, replies);
+        forwarding = new Forwarding(handles, transit, packing, places, replies, relay);
+        sending = new Sending(store.kernel(), this, relay);
+        router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Gives a call's outcome to its place and to its watcher. */
+public final class Replies {
+    private final int self;
+    private final Links links;
+    private final Handles handles;
+    private final CLists clists;
+    private final Transit transit;
+    private final Packing packing;
+    private final Places places;
+    private final Consumer<Outcome.Failure> unobserved;
+
+    /** {@code unobserved} gets each failure that nobody is waiting for. */
+    public Replies(
+            Store store,
+            Links links,
+            Handles handles,
+            CLists clists,
+            Transit transit,
+            Packing packing,
+            Places places,
+            Consumer<Outcome.Failure> unobserved) {
+        this.self = store.kernel();
+        this.links = links;
+        this.handles = handles;
+        this.clists = clists;
+        this.transit = transit;
+        this.packing = packing;
+        this.places = places;
+        this.unobserved = unobserved;
+    }
+
+    /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. */
+    public Reply stillWanted(Reply reply) {
+        return reply.place() != Names.NONE && places.removeIfUnwanted(reply.place()) ? Reply.NONE : reply;
+    }
+
+    /** Ends a call that will never be delivered. */
+    public void reject(Call call, Outcome.Failure cause) {
+        transit.discard(call.steps());
+        fail(call.reply(), cause.asNotRun());
+    }
+
+    void fail(Reply reply, Outcome.Failure failure) {
+        Reply wanted = stillWanted(reply);
+        if (wanted.equals(Reply.NONE)) {
+            unobserved.accept(failure);
+        }
+        if (wanted.watcher() != null) {
+            fail(wanted.watcher(), failure);
+        }
+        if (wanted.place() != Names.NONE) {
+            places.resolve(wanted.place(), Answer.of(failure), false);
+        }
+    }
+
+    void fail(Watcher watcher, Outcome.Failure failure) {
+        answer(watcher, _ -> Answer.of(failure));
+    }
+
+    /** Gives a reply the outcome of a turn that ran, which is in terms of that vat's c-list. */
+    void finish(Reply reply, long vat, Packing.Known known) {
+        if (known.outcome() instanceof Outcome.Failure failure) {
+            fail(reply, failure.asRan());
+            return;
+        }
+        Reply wanted = stillWanted(reply);
+        Watcher watcher = wanted.watcher();
+        if (watcher != null && known.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
+            Frame watch = new Frame.Watch(name, false, watcher.past(true));
+            handles.emit(clists.use(vat, name).handle, Handles.Order.ASIDE, watch);
+        } else if (watcher != null) {
+            answer(watcher, carrier -> packing.answer(vat, known, carrier));
+        }
+        if (wanted.place() != Names.NONE) {
+            places.decide(wanted.place(), resolution(vat, known), true);
+        }
+    }
+
+    /** Packs an outcome for a place in this kernel, which must take it within this step. */
+    Resolution resolution(long vat, Packing.Known known) {
+        Resolution onward = packing.onward(vat, known);
+        return onward != null ? onward : packing.answer(vat, known, new Carrier(self, Position.NONE));
+    }
+
+    /** Sends a watcher its answer, straight to its kernel. */
+    void answer(Watcher watcher, Function<Carrier, Answer> packer) {
+        Envelope envelope = links.post(watcher.kernel(), Fence.of(watcher.carrier()), true);
+        Answer answer = packer.apply(Carrier.of(envelope));
+        if (watcher.ran() && answer.outcome() instanceof Outcome.Failure failure) {
+            answer = new Answer(failure.asRan(), List.of(), answer.via());
+        }
+        envelope.fill(new Frame.Resolved(watcher.holder(), watcher.ticket(), answer));
+    }
+}

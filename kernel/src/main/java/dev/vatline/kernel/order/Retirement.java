@@ -1,0 +1,154 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Queues;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Span;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.Objects;
+
+/**
+ * Removes the entries that nothing mentions.
+ *
+ * <p>An entry lingers while frames sent through it could still be overtaken. Bob's handler is given an account, sends a
+ * deposit and keeps nothing. If it is given the same account again, its second deposit must follow the first, and only
+ * the old entry's fence says so.
+ */
+public final class Retirement {
+    private static final int STEP_ENTRIES = 64;
+
+    /** An entry to look at again when this kernel's frames to one peer have passed up to {@code sequence}. */
+    private record Lingerer(long sequence, long holder, long name) {}
+
+    private final int self;
+    private final Agenda agenda;
+    private final Links links;
+    private final Handles handles;
+    private final CLists clists;
+    private final Shortening shortening;
+    private final Loops loops;
+    private final Table<Span> spans;
+    private final Queues<Lingerer> lingerers;
+
+    public Retirement(
+            Store store,
+            Agenda agenda,
+            Links links,
+            Handles handles,
+            CLists clists,
+            Shortening shortening,
+            Loops loops) {
+        this.self = store.kernel();
+        this.agenda = agenda;
+        this.links = links;
+        this.handles = handles;
+        this.clists = clists;
+        this.shortening = shortening;
+        this.loops = loops;
+        spans = store.table(Space.LINGERING_SPANS, Span::write, Span::read);
+        lingerers = new Queues<>(store.table(
+                Space.LINGERING,
+                (it, out) -> out.number(it.sequence).name(it.holder).name(it.name),
+                in -> new Lingerer(in.number(), in.name(), in.name())));
+    }
+
+    /** Looks at one entry that may have lost its last mention, and returns false if there was none. */
+    boolean sweepOne() {
+        Key key = clists.takeDoubtful();
+        if (key == null) {
+            return false;
+        }
+        Entry entry = clists.peek(key.major(), key.minor());
+        if (entry != null && entry.mentions == 0) {
+            retire(key.major(), Objects.requireNonNull(clists.edit(key.major(), key.minor())), lingers(key.major()));
+        } else if (entry != null && entry.mayLoop && entry.outcome instanceof Outcome.Data) {
+            loops.cut(key.major(), key.minor());
+        }
+        return true;
+    }
+
+    /** Removes an entry of a vat that will never send again, whatever mentions it. */
+    public void abandon(long vat, long name) {
+        Entry entry = Objects.requireNonNull(clists.edit(vat, name));
+        retire(vat, entry, false);
+    }
+
+    /** Notes that more of this kernel's frames may have passed at a peer. */
+    void notePassed(int peer) {
+        if (isDue(peer)) {
+            agenda.add(Agenda.Kind.LINGERING, peer);
+        }
+    }
+
+    /** Does one step of an agenda's task. */
+    public void review(int peer) {
+        for (int i = 0; i < STEP_ENTRIES && isDue(peer); i++) {
+            Span span = Objects.requireNonNull(spans.edit(peer, 0));
+            Lingerer lingerer = lingerers.pop(peer, span);
+            if (span.isEmpty()) {
+                spans.remove(peer, 0);
+            }
+            Entry entry = clists.edit(lingerer.holder, lingerer.name);
+            if (entry != null) {
+                entry.isLingering = false;
+                clists.doubt(lingerer.holder, lingerer.name);
+            }
+        }
+        notePassed(peer);
+    }
+
+    /** A place sends no calls through its c-list, so it has nothing to overtake. */
+    private static boolean lingers(long holder) {
+        return !Names.isPromise(holder);
+    }
+
+    private void retire(long holder, Entry entry, boolean mayLinger) {
+        Handle handle = entry.handle;
+        if (entry.isUnresolved()) {
+            if (mayLinger && entry.isShared && entry.calls > 0) {
+                return;
+            }
+            shortening.leaveOldPath(holder, entry, null, false);
+        } else if (entry.outcome == null) {
+            if (handle.weight > 0) {
+                long drop = handles.drop(handle);
+                entry.lastFrame = handle.fence.length == 0 ? 0 : Position.sequence(drop);
+            }
+            if (mayLinger && waitsFor(handle.home, entry.lastFrame, holder, entry)) {
+                return;
+            }
+        } else if (mayLinger && entry.isShared && entry.outcome instanceof Outcome.Reference(long object)) {
+            if (waitsFor(handle.home, entry.lastFrame, holder, entry)
+                    || waitsFor(Names.maker(object), entry.lastDirectCall, holder, entry)) {
+                return;
+            }
+        }
+        clists.remove(holder, entry);
+    }
+
+    private boolean waitsFor(int peer, long sequence, long holder, Entry entry) {
+        if (sequence == 0 || links.isKnownPassed(peer, Position.of(self, sequence))) {
+            return false;
+        }
+        if (!entry.isLingering) {
+            entry.isLingering = true;
+            Span span = spans.editOrAdd(peer, 0, Span::new);
+            if (span.isEmpty() && peer == self) {
+                agenda.add(Agenda.Kind.LINGERING, self);
+            }
+            lingerers.push(peer, span, new Lingerer(links.sent(peer), holder, entry.handle.name));
+        }
+        return true;
+    }
+
+    private boolean isDue(int peer) {
+        Span span = spans.peek(peer, 0);
+        return span != null && lingerers.get(peer, span.head()).sequence <= links.passed(peer);
+    }
+}

@@ -1,0 +1,189 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Gate;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.link.Seams;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Names;
+import java.util.function.Consumer;
+
+/** Takes frames through the gate, and acts on each one that passes. */
+public final class Router {
+    private final int self;
+    private final Links links;
+    private final Gate gate;
+    private final Seams seams;
+    private final Exports exports;
+    private final Transit transit;
+    private final Adoption adoption;
+    private final Retirement retirement;
+    private final Places places;
+    private final Replies replies;
+    private final Forwarding forwarding;
+    private final Mailboxes mailboxes;
+    private long anomalies;
+
+    Router(
+            int self,
+            Links links,
+            Gate gate,
+            Seams seams,
+            Protocol protocol,
+            Forwarding forwarding,
+            Mailboxes mailboxes) {
+        this.self = self;
+        this.links = links;
+        this.gate = gate;
+        this.seams = seams;
+        this.exports = protocol.exports;
+        this.transit = protocol.transit;
+        this.adoption = protocol.adoption;
+        this.retirement = protocol.retirement;
+        this.places = protocol.places;
+        this.replies = protocol.replies;
+        this.forwarding = forwarding;
+        this.mailboxes = mailboxes;
+    }
+
+    public void receive(int peer, byte[] packet) {
+        links.receive(peer, packet, this::arrive);
+        retirement.notePassed(peer);
+        endStep();
+    }
+
+    /** Does one step of an agenda's task for the gate. */
+    public void release(Agenda.Task task) {
+        Envelope envelope = gate.release(task);
+        if (envelope != null) {
+            int sender = Position.sender(envelope.position());
+            act(envelope.frame());
+            links.reportPassed(sender);
+            if (sender == self) {
+                retirement.notePassed(self);
+            }
+        }
+    }
+
+    /** Acts on the frames that this kernel has sent to itself, and retires what the step has let go. */
+    public void endStep() {
+        do {
+            for (Envelope envelope = links.takeLocal(); envelope != null; envelope = links.takeLocal()) {
+                arrive(envelope);
+            }
+        } while (retirement.sweepOne());
+    }
+
+    /** How many frames have named something that does not exist. */
+    public long anomalies() {
+        return anomalies;
+    }
+
+    private void arrive(Envelope envelope) {
+        if (gate.arrive(envelope)) {
+            act(envelope.frame());
+        }
+    }
+
+    private void act(Frame frame) {
+        switch (frame) {
+            case Call call -> call(call);
+            case Frame.Count count -> count(count);
+            case Frame.Watch watch -> atPlace(watch.target(), place -> forwarding.watch(watch, place));
+            case Frame.Close close
+            when Names.isPromise(close.target()) -> atPlace(close.target(), place -> forwarding.close(close, place));
+            case Frame.Close close -> seams.close(close);
+            case Frame.Splice _ -> {}
+            case Frame.Resolved resolved -> resolved(resolved);
+            case Frame.Resolve resolve -> resolve(resolve);
+        }
+    }
+
+    private void call(Call call) {
+        transit.admit(call.steps());
+        if (call.reply().place() != Names.NONE) {
+            places.add(call.reply().place(), call.reply().isHidden(), call.lineage());
+        }
+        Place place = Names.isPromise(call.target()) ? places.edit(call.target()) : null;
+        if (place != null) {
+            forwarding.call(call, place);
+            return;
+        }
+        Export export = exports.find(call.target());
+        if (export == null) {
+            anomalies++;
+            replies.reject(call, Errors.noSuchTarget(call.target()));
+            return;
+        }
+        if (call.tag() != null) {
+            seams.count(call.tag());
+        }
+        if (mailboxes.isOpen(export.vat)) {
+            mailboxes.post(export.vat, new Mail.Delivery(call));
+        } else {
+            replies.reject(call, export.vat == Names.NONE ? Errors.notCallable() : Errors.vatEnded());
+        }
+    }
+
+    private void count(Frame.Count count) {
+        long target = count.target();
+        if (Names.isPromise(target)) {
+            atPlace(target, place -> {
+                place.count += count.change();
+                places.tend(target, place);
+            });
+        } else if (exports.find(target) == null) {
+            anomalies++;
+        } else if (count.change() >= 0) {
+            exports.hold(target, count.change());
+        } else {
+            long undecided = exports.release(target, -count.change());
+            if (undecided != Names.NONE) {
+                places.resolve(undecided, Answer.of(Errors.resolverDropped()), false);
+            }
+        }
+    }
+
+    private void resolved(Frame.Resolved resolved) {
+        Answer answer = resolved.answer();
+        transit.admit(answer.copies());
+        if (Names.isPromise(resolved.holder())) {
+            places.resolve(resolved.holder(), answer, true);
+            return;
+        }
+        Ticket.Owned entry = resolved.holder() == Names.NONE
+                ? transit.answer(resolved.ticket(), answer)
+                : new Ticket.Owned(resolved.holder(), resolved.ticket());
+        if (entry == null) {
+            return;
+        }
+        if (mailboxes.isOpen(entry.holder())) {
+            mailboxes.post(entry.holder(), new Mail.Told(entry.promise(), resolved.ticket(), answer));
+        } else if (Names.isPromise(entry.holder())) {
+            adoption.tell(entry.holder(), entry.promise(), resolved.ticket(), answer);
+        } else {
+            transit.discard(answer.copies());
+        }
+    }
+
+    private void resolve(Frame.Resolve resolve) {
+        if (resolve.resolution() instanceof Answer answer) {
+            transit.admit(answer.copies());
+        }
+        places.decide(exports.takePromise(resolve.target()), resolve.resolution(), false);
+    }
+
+    private void atPlace(long promise, Consumer<Place> action) {
+        Place place = places.edit(promise);
+        if (place == null) {
+            anomalies++;
+        } else {
+            action.accept(place);
+        }
+    }
+}

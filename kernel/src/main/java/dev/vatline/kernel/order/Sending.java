@@ -1,0 +1,189 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Context;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Lineage;
+import dev.vatline.kernel.frame.Parcel;
+import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Steps;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a vat can do through its c-list: make promises, send calls, use resolvers, and answer the calls that it gets. */
+public final class Sending {
+    /** What becomes of the result of a chain's last message. The less it is used, the less it costs. */
+    public sealed interface Result {
+        /** Nobody uses it. A failure goes to the operator's list. */
+        record Unused() implements Result {}
+
+        /** The sender only waits for it, so it needs no place and no count. */
+        record Awaited(long promise) implements Result {}
+
+        /** The sender can call it and pass it. */
+        record Held(long promise) implements Result {}
+
+        /** The sender only returns it: a tail call. */
+        record Returned(Reply reply) implements Result {}
+    }
+
+    private final int self;
+    private final Handles handles;
+    private final Exports exports;
+    private final CLists clists;
+    private final Transit transit;
+    private final Packing packing;
+    private final Shortening shortening;
+    private final Places places;
+    private final Replies replies;
+    private final Relay relay;
+
+    Sending(int self, Protocol protocol, Relay relay) {
+        this.self = self;
+        this.handles = protocol.handles;
+        this.exports = protocol.exports;
+        this.clists = protocol.clists;
+        this.transit = protocol.transit;
+        this.packing = protocol.packing;
+        this.shortening = protocol.shortening;
+        this.places = protocol.places;
+        this.replies = protocol.replies;
+        this.relay = relay;
+    }
+
+    /** Makes an object of {@code owner}'s, in the c-list of {@code maker}. */
+    public void makeObject(long maker, long object, long owner) {
+        exports.addObject(object, owner);
+        clists.use(maker, object);
+    }
+
+    public void makePromise(long vat, long promise, long resolver) {
+        makePlace(vat, promise);
+        exports.addResolver(resolver, promise);
+        clists.use(vat, resolver);
+    }
+
+    /** Makes a promise that is resolved to something in the c-list. */
+    public void makeAlias(long vat, long promise, long original) {
+        makePlace(vat, promise);
+        places.resolve(promise, replies.resolution(vat, packing.follow(vat, new Outcome.Reference(original))), false);
+    }
+
+    /** Sends a chain: the first message to {@code target}, and each of the others to the result of the one before. */
+    public void send(long vat, long target, List<Value> messages, Result result, Context context) {
+        Entry entry = clists.use(vat, target);
+        Outcome known = entry.outcome == null ? new Outcome.Reference(target) : entry.outcome;
+        if (!(known instanceof Outcome.Reference(long name))) {
+            refuse(vat, result, known instanceof Outcome.Failure failure ? failure.asNotRun() : Errors.notCallable());
+            return;
+        }
+        Handle through = name == target ? entry.handle : clists.use(vat, name).handle;
+        Call.Tag tag = entry.isUnresolved() ? new Call.Tag(entry.ticket, ++entry.calls) : null;
+        Relay.Draft draft = new Relay.Draft(
+                through,
+                Handles.Order.FENCED,
+                entry.via,
+                tag,
+                Lineage.NONE,
+                carrier -> pack(vat, messages, carrier),
+                context);
+        long position = switch (result) {
+            case Result.Unused _ -> relay.relay(draft, Reply.NONE, false);
+            case Result.Returned(Reply reply) -> relay.relay(draft, reply, true);
+            case Result.Awaited(long promise) -> post(vat, draft, result, promise, Names.NONE);
+            case Result.Held(long promise) -> post(vat, draft, result, promise, promise);
+        };
+        if (name != target && position != Position.NONE) {
+            entry.lastDirectCall = Position.sequence(position);
+        }
+    }
+
+    /** Uses a resolver. Its promise forks the outcome, so what is sent on it follows what the vat has sent on that. */
+    public void resolve(long vat, long resolver, Outcome outcome) {
+        Packing.Known known = packing.follow(vat, outcome);
+        Resolution onward = packing.onward(vat, known);
+        Envelope envelope = handles.post(clists.use(vat, resolver).handle, Handles.Order.FENCED);
+        envelope.fill(new Frame.Resolve(
+                resolver, onward != null ? onward : packing.answer(vat, known, Carrier.of(envelope))));
+    }
+
+    /** Answers the first message of a call, and sends the rest of its chain to what that returned. */
+    public void answer(long vat, Call call, Outcome outcome) {
+        Steps rest = call.steps().rest();
+        Packing.Known known = packing.follow(vat, outcome);
+        if (rest == null && outcome instanceof Outcome.Failure failure) {
+            replies.fail(call.reply(), failure);
+        } else if (rest == null) {
+            replies.finish(call.reply(), vat, known);
+        } else if (known.outcome() instanceof Outcome.Reference(long name)) {
+            Relay.Draft draft = new Relay.Draft(
+                    clists.use(vat, name).handle,
+                    Handles.Order.ASIDE,
+                    known.via(),
+                    null,
+                    Lineage.NONE,
+                    carrier -> transit.move(rest, carrier),
+                    call.context());
+            relay.relay(draft, call.reply(), false);
+        } else {
+            transit.discard(rest);
+            replies.fail(
+                    call.reply(),
+                    known.outcome() instanceof Outcome.Failure failure ? failure.asNotRun() : Errors.notCallable());
+        }
+    }
+
+    private void makePlace(long vat, long promise) {
+        places.watchers.add(places.add(promise, false, Lineage.NONE).watchers, Watcher.of(self, vat, promise));
+        addResult(vat, new Handle(promise, self, Fence.NONE, 1));
+    }
+
+    private long post(long vat, Relay.Draft draft, Result result, long promise, long place) {
+        long position = relay.post(draft, new Reply(place, false, 0, Watcher.of(self, vat, promise)));
+        if (position == Position.NONE) {
+            refuse(vat, result, Errors.tooLarge());
+        } else if (place == Names.NONE) {
+            addResult(vat, new Handle(promise, self, Fence.NONE, 0));
+        } else {
+            addResult(vat, new Handle(promise, draft.through().home, Fence.of(position), 1));
+        }
+        return position;
+    }
+
+    private void refuse(long vat, Result result, Outcome.Failure failure) {
+        switch (result) {
+            case Result.Unused _ -> replies.fail(Reply.NONE, failure);
+            case Result.Returned(Reply reply) -> replies.fail(reply, failure.asRan());
+            case Result.Awaited(long promise) -> addBroken(vat, promise, failure);
+            case Result.Held(long promise) -> addBroken(vat, promise, failure);
+        }
+    }
+
+    private void addBroken(long vat, long promise, Outcome.Failure failure) {
+        addResult(vat, new Handle(promise, self, Fence.NONE, 0));
+        shortening.settle(vat, promise, failure, Via.NONE, true);
+    }
+
+    /** A promise that a vat made is its own ticket. */
+    private void addResult(long vat, Handle handle) {
+        clists.add(vat, handle).ticket = handle.name;
+    }
+
+    private Steps pack(long vat, List<Value> messages, Carrier carrier) {
+        List<Parcel> parcels = new ArrayList<>(messages.size());
+        for (Value message : messages) {
+            parcels.add(packing.parcel(vat, message, carrier));
+        }
+        return Steps.of(parcels);
+    }
+}

@@ -1,0 +1,94 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a holder from a promise to its value, so that it takes the direct path without overtaking anything. */
+public final class Shortening {
+    private final Handles handles;
+    private final CLists clists;
+    private final Transit transit;
+    private final Mailboxes mailboxes;
+
+    public Shortening(Handles handles, CLists clists, Transit transit, Mailboxes mailboxes) {
+        this.handles = handles;
+        this.clists = clists;
+        this.transit = transit;
+        this.mailboxes = mailboxes;
+    }
+
+    /** Tells a vat of every promise that it holds and that a call to one of its objects has come through. */
+    public void settleVia(long vat, Call call) {
+        long[] via = call.via();
+        for (int i = 0; i < via.length; i++) {
+            Entry entry = clists.peek(vat, via[i]);
+            if (entry != null && entry.isUnresolved()) {
+                settle(
+                        vat,
+                        via[i],
+                        new Outcome.Reference(call.target()),
+                        Arrays.copyOfRange(via, i, via.length),
+                        false);
+            }
+        }
+    }
+
+    /**
+     * Settles an entry, and returns false if it had settled already. The outcome's references must be in the c-list.
+     *
+     * @param isAnswer whether the news is the answer to the entry's own watch
+     */
+    boolean settle(long holder, long promise, Outcome outcome, long[] via, boolean isAnswer) {
+        Entry entry = clists.use(holder, promise);
+        if (entry.outcome != null) {
+            return false;
+        }
+        entry.lastFrame = leaveOldPath(holder, entry, outcome, isAnswer);
+        entry.via = entry.isShared && !Via.contains(via, promise) ? Via.join(new long[] {promise}, via) : via;
+        clists.markSettled(holder, entry, outcome);
+        if (entry.kept > 0 || !entry.waiters().isEmpty()) {
+            mailboxes.noteSettled(holder, promise);
+        }
+        return true;
+    }
+
+    /**
+     * Gives up an unresolved entry's count and watch. If calls may still be on the old path, splices the value's handle
+     * behind them first.
+     *
+     * @param outcome null if the holder lets the promise go unresolved
+     * @return the sequence number of its last frame to the promise's home, or zero
+     */
+    long leaveOldPath(long holder, Entry entry, @Nullable Outcome outcome, boolean isAnswer) {
+        if (entry.ticket != entry.handle.name) {
+            transit.forget(entry.ticket);
+        }
+        if (entry.handle.weight == 0) {
+            return 0;
+        }
+        Frame.Reach reach = entry.calls > 0 ? Frame.Reach.SEAM : Frame.Reach.WATCH;
+        if (outcome instanceof Outcome.Reference(long object) && needsSplice(entry, isAnswer)) {
+            boolean canCount = knowsPredecessors(entry, isAnswer);
+            reach = canCount ? Frame.Reach.SPLICE : Frame.Reach.MARKER;
+            Frame splice = new Frame.Splice(object, entry.ticket, canCount ? entry.calls : Frame.Splice.UNTIL_CLOSED);
+            handles.emit(clists.use(holder, object).handle, Handles.Order.FENCED, splice);
+        }
+        boolean isWatchOver = isAnswer && reach == Frame.Reach.WATCH;
+        return Position.sequence(
+                isWatchOver ? handles.drop(entry.handle) : handles.close(entry.handle, entry.ticket, reach));
+    }
+
+    private static boolean needsSplice(Entry entry, boolean isAnswer) {
+        return entry.calls > 0 || !knowsPredecessors(entry, isAnswer);
+    }
+
+    /** Whether the holder's own calls are the only ones on the old path that its value's fence does not cover. */
+    private static boolean knowsPredecessors(Entry entry, boolean isAnswer) {
+        return entry.follows == Entry.Follows.NOBODY || (entry.follows == Entry.Follows.UNTIL_ANSWER && isAnswer);
+    }
+}

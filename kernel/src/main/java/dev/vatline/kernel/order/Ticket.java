@@ -1,0 +1,36 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Copy;
+
+/** Who waits, in this kernel, for the answer to a watch that a giver sent for it. */
+sealed interface Ticket {
+    /** The copy is in a message that has not been delivered. */
+    record Loose(Copy.OfPromise copy) implements Ticket {}
+
+    /** The answer came first. It takes the copy's place when the message moves. */
+    record Answered(Answer answer) implements Ticket {}
+
+    /** The copy has become an entry. */
+    record Owned(long holder, long promise) implements Ticket {}
+
+    default void write(Encoder out) {
+        switch (this) {
+            case Loose(Copy.OfPromise copy) -> copy.write(out.tag(0));
+            case Answered(Answer answer) -> answer.writeFields(out.tag(1));
+            case Owned(long holder, long promise) -> out.tag(2).name(holder).name(promise);
+        }
+    }
+
+    static Ticket read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 -> new Loose((Copy.OfPromise) Copy.read(in));
+            case 1 -> new Answered(Answer.readFields(in));
+            case 2 -> new Owned(in.name(), in.name());
+            default -> throw Decoder.unknown("ticket", tag);
+        };
+    }
+}

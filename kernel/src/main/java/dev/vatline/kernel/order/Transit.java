@@ -1,0 +1,140 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Parcel;
+import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Steps;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Names;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Copies between holders: in a frame, a queue or an inbox. A message that only waits or moves on touches no c-list. */
+public final class Transit {
+    private final Store store;
+    private final Handles handles;
+    private final Table<Ticket> tickets;
+
+    public Transit(Store store, Handles handles) {
+        this.store = store;
+        this.handles = handles;
+        tickets = store.table(Space.TICKETS, Ticket::write, Ticket::read);
+    }
+
+    /** Gets ready for the answers to the promises in a frame that has just passed. */
+    void admit(List<Copy> copies) {
+        for (Copy copy : copies) {
+            if (copy instanceof Copy.OfPromise promise && tickets.peek(promise.ticket(), 0) == null) {
+                tickets.add(promise.ticket(), 0, new Ticket.Loose(promise));
+            }
+        }
+    }
+
+    void admit(Steps steps) {
+        if (steps.hasTickets()) {
+            steps.toList().forEach(parcel -> admit(parcel.copies()));
+        }
+    }
+
+    /** Keeps an answer for a copy that is still on its way. Otherwise returns the entry that it is for, if any. */
+    Ticket.@Nullable Owned answer(long ticket, Answer answer) {
+        switch (tickets.peek(ticket, 0)) {
+            case Ticket.Owned owned -> {
+                return owned;
+            }
+            case Ticket.Loose(Copy.OfPromise copy) -> {
+                tickets.put(ticket, 0, new Ticket.Answered(answer));
+                handles.drop(Handle.of(copy));
+            }
+            case Ticket.Answered _ -> discard(answer.copies());
+            case null -> discard(answer.copies());
+        }
+        return null;
+    }
+
+    void own(long ticket, long holder, long promise) {
+        tickets.put(ticket, 0, new Ticket.Owned(holder, promise));
+    }
+
+    void forget(long ticket) {
+        tickets.remove(ticket, 0);
+    }
+
+    /** Takes copies out of transit, with each promise that has been answered meanwhile replaced by its answer. */
+    List<Copy> collect(List<Copy> copies) {
+        if (!Copy.hasTickets(copies)) {
+            return copies;
+        }
+        List<Copy> collected = new ArrayList<>(copies);
+        for (int i = 0; i < collected.size(); i++) {
+            if (collected.get(i) instanceof Copy.OfPromise promise
+                    && tickets.remove(promise.ticket(), 0) instanceof Ticket.Answered(Answer answer)) {
+                collected.set(i, new Copy.Settled(promise.name(), answer.via(), answer.outcome()));
+                collected.addAll(answer.copies());
+            }
+        }
+        return collected;
+    }
+
+    /** Moves a chain into its next frame. Each unresolved promise is watched for the next kernel instead of this one. */
+    Steps move(Steps steps, Carrier carrier) {
+        if (!steps.hasTickets() || carrier.kernel() == store.kernel()) {
+            return steps;
+        }
+        List<Parcel> moved = new ArrayList<>();
+        for (Parcel parcel : steps.toList()) {
+            List<Copy> copies = new ArrayList<>();
+            for (Copy copy : collect(parcel.copies())) {
+                copies.add(copy instanceof Copy.OfPromise promise ? move(promise, carrier) : copy);
+            }
+            moved.add(new Parcel(parcel.value(), copies));
+        }
+        return Steps.of(moved);
+    }
+
+    /** Passes an unresolved promise. The giver subscribes the recipient, so the recipient never has to ask. */
+    Copy.OfPromise pass(Handle handle, boolean followsCalls, Carrier carrier) {
+        long ticket = store.fresh(Names.Kind.RECORD);
+        Watcher watcher = new Watcher(carrier.kernel(), Names.NONE, ticket, carrier.position(), false, Via.NONE);
+        long watch = handles.emit(handle, Handles.Order.FENCED, new Frame.Watch(handle.name, true, watcher));
+        return new Copy.OfPromise(handle.name, handle.home, watch, ticket, followsCalls);
+    }
+
+    /** Lets go of copies that nobody will adopt. */
+    public void discard(List<Copy> copies) {
+        for (Copy copy : collect(copies)) {
+            switch (copy) {
+                case Copy.OfObject object -> handles.drop(Handle.of(object));
+                case Copy.OfPromise promise -> handles.close(Handle.of(promise), promise.ticket(), Frame.Reach.WATCH);
+                case Copy.Settled _ -> {}
+            }
+        }
+    }
+
+    void discard(@Nullable Steps steps) {
+        for (Steps rest = steps; rest != null; rest = rest.rest()) {
+            discard(rest.first().copies());
+        }
+    }
+
+    void discard(Resolution resolution) {
+        switch (resolution) {
+            case Answer answer -> discard(answer.copies());
+            case Resolution.Onward onward -> handles.drop(Handle.of(onward));
+        }
+    }
+
+    private Copy move(Copy.OfPromise copy, Carrier carrier) {
+        Handle handle = Handle.of(copy);
+        Copy next = pass(handle, copy.followsCalls(), carrier);
+        handles.close(handle, copy.ticket(), Frame.Reach.WATCH);
+        return next;
+    }
+}

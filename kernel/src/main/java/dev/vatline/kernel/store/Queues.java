@@ -1,0 +1,25 @@
+package dev.vatline.kernel.store;
+
+import java.util.Objects;
+
+/** First-in first-out queues of any length. Each item is a row, so a long queue is on disk and not in memory. */
+public final class Queues<V> {
+    private final Table<V> items;
+
+    public Queues(Table<V> items) {
+        this.items = items;
+    }
+
+    public void push(long owner, Span span, V item) {
+        items.add(owner, span.tail++, item);
+    }
+
+    /** The item at an index from the span's head up to its tail. */
+    public V get(long owner, long index) {
+        return Objects.requireNonNull(items.peek(owner, index));
+    }
+
+    public V pop(long owner, Span span) {
+        return Objects.requireNonNull(items.remove(owner, span.head++));
+    }
+}

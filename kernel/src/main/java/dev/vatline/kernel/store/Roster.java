@@ -1,0 +1,42 @@
+package dev.vatline.kernel.store;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Names;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One of the {@link Rosters}. It is part of its owner's row, and holds its first member, which is usually the only one. */
+public final class Roster<V> {
+    @Nullable
+    V first;
+
+    /** These are {@link Names#NONE} while there are no other members. */
+    long id;
+
+    long head;
+    long tail;
+
+    public boolean isEmpty() {
+        return first == null && id == Names.NONE;
+    }
+
+    public void write(Encoder out, BiConsumer<V, Encoder> writer) {
+        out.optional(first, writer).flag(id != Names.NONE);
+        if (id != Names.NONE) {
+            out.name(id).name(head).name(tail);
+        }
+    }
+
+    public static <V> Roster<V> read(Decoder in, Function<Decoder, V> reader) {
+        Roster<V> roster = new Roster<>();
+        roster.first = in.optional(reader);
+        if (in.flag()) {
+            roster.id = in.name();
+            roster.head = in.name();
+            roster.tail = in.name();
+        }
+        return roster;
+    }
+}

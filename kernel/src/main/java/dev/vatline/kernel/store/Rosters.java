@@ -1,0 +1,99 @@
+package dev.vatline.kernel.store;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Names;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Queues of any length from which a member can also leave early, by its name. Each step costs constant time. */
+public final class Rosters<V> {
+    private static final class Member<V> {
+        final V value;
+        long previous;
+        long next;
+
+        Member(V value, long previous, long next) {
+            this.value = value;
+            this.previous = previous;
+            this.next = next;
+        }
+    }
+
+    private final Store store;
+    private final Table<Member<V>> members;
+    private final ToLongFunction<V> nameOf;
+
+    public Rosters(
+            Store store,
+            Space space,
+            ToLongFunction<V> nameOf,
+            BiConsumer<V, Encoder> writer,
+            Function<Decoder, V> reader) {
+        this.store = store;
+        this.nameOf = nameOf;
+        this.members = store.table(
+                space,
+                (member, out) -> {
+                    writer.accept(member.value, out);
+                    out.name(member.previous).name(member.next);
+                },
+                in -> new Member<>(reader.apply(in), in.name(), in.name()));
+    }
+
+    /** Adds a member at the end, in place of any with the same name. */
+    public void add(Roster<V> roster, V value) {
+        long name = nameOf.applyAsLong(value);
+        remove(roster, name);
+        if (roster.isEmpty()) {
+            roster.first = value;
+            return;
+        }
+        if (roster.id == Names.NONE) {
+            roster.id = store.fresh(Names.Kind.RECORD);
+            roster.head = name;
+        } else {
+            member(roster, roster.tail).next = name;
+        }
+        members.add(roster.id, name, new Member<>(value, roster.tail, Names.NONE));
+        roster.tail = name;
+    }
+
+    /** Removes the member that has waited longest. */
+    public @Nullable V pop(Roster<V> roster) {
+        return remove(roster, roster.first != null ? nameOf.applyAsLong(roster.first) : roster.head);
+    }
+
+    public @Nullable V remove(Roster<V> roster, long name) {
+        V first = roster.first;
+        if (first != null && nameOf.applyAsLong(first) == name) {
+            roster.first = null;
+            return first;
+        }
+        Member<V> gone = roster.id == Names.NONE ? null : members.remove(roster.id, name);
+        if (gone == null) {
+            return null;
+        }
+        if (gone.previous == Names.NONE) {
+            roster.head = gone.next;
+        } else {
+            member(roster, gone.previous).next = gone.next;
+        }
+        if (gone.next == Names.NONE) {
+            roster.tail = gone.previous;
+        } else {
+            member(roster, gone.next).previous = gone.previous;
+        }
+        if (roster.head == Names.NONE) {
+            roster.id = Names.NONE;
+        }
+        return gone.value;
+    }
+
+    private Member<V> member(Roster<V> roster, long name) {
+        return Objects.requireNonNull(members.edit(roster.id, name));
+    }
+}

@@ -1,0 +1,83 @@
+package dev.vatline.kernel.store;
+
+/**
+ * The storage schema: every kind of row, by the first byte of its key. Two big-endian numbers follow that byte, unless
+ * it says otherwise here.
+ */
+public enum Space {
+    /** No more key. The format's version, the next serial number, the time, and each table's size. */
+    HEADER(0),
+    /** (0, 0): where the agenda starts and ends. */
+    AGENDA_SPAN(1),
+    /** (0, index): a task. */
+    AGENDA(2),
+    /** (deadline, id): what to do then. */
+    ALARMS(3),
+    /** (peer, 0): how far the link to it has got. */
+    LINKS(4),
+    /** (peer, first sequence number): frames that it has not acknowledged. */
+    OUTBOXES(5),
+    /** (peer, 0): how far the link from it has got. */
+    ARRIVALS(6),
+    /** (position, 0): a frame at the gate. */
+    PARKED(7),
+    /** (position, 0) or (seam, 1): the latest frame that was parked for it. */
+    OBSTACLES(8),
+    /** (ticket, 0): a seam. */
+    SEAMS(9),
+    /** (holder, name): a c-list entry. */
+    ENTRIES(10),
+    /** (ticket, 0): who waits for its answer. */
+    TICKETS(11),
+    /** (peer, 0): where its lingering entries start and end. */
+    LINGERING_SPANS(12),
+    /** (peer, index): an entry that waits for frames to pass there. */
+    LINGERING(13),
+    /** (promise, 0): a place. */
+    PLACES(14),
+    /** (promise, index): a frame that waits in a place. */
+    HELD(15),
+    /** (roster, ticket): a place's watchers after its first. */
+    WATCHERS(16),
+    /** (object or resolver, 0): its vat and its count. */
+    EXPORTS(17),
+    /** (vat, 0): a vat or a session. */
+    VATS(18),
+    /** (vat, index): mail. */
+    INBOXES(19),
+    /** (vat, index): continuations to run, and promises to tell of. */
+    NOTICES(20),
+    /** (vat, object): its fields. */
+    STATES(21),
+    /** An object or a session, then the row's own key: a value. */
+    OBJECT_ROWS(22),
+    /** (vat, id): a saved message. */
+    CONTINUATIONS(23),
+    /** (roster, continuation): an entry's waiters after its first. */
+    WAITERS(24),
+    /** (id, 0): a failure that nobody observed. */
+    FAILURES(25),
+    /** A principal and a session's name: the session's vat. */
+    SESSION_NAMES(26),
+    /** (session, number): an event that the client has not acknowledged. */
+    EVENTS(27),
+    /** (session, call): a call that the client has not answered. */
+    OPEN_CALLS(28),
+    /** (session, 0): its incarnation, leases and windows. */
+    SESSIONS(29),
+    /** (0, 0): how many c-list entries there are of each kind. */
+    ENTRY_COUNTS(30);
+
+    /** One more than the highest code. */
+    static final int CODES = values().length;
+
+    private final byte code;
+
+    Space(int code) {
+        this.code = (byte) code;
+    }
+
+    public byte code() {
+        return code;
+    }
+}

@@ -1,0 +1,139 @@
+package dev.vatline.kernel.store;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Names;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/** A kernel's rows, its tables over them, and the two counters that never go back: names and time. */
+public final class Store {
+    /** The version of every format in {@link Space}. */
+    public static final int VERSION = 1;
+
+    private static final byte[] HEADER_KEY = {Space.HEADER.code()};
+
+    private final int kernel;
+    private final Rows rows;
+    private final int cachedRows;
+    private final List<Table<?>> tables = new ArrayList<>();
+    private final long[] sizes = new long[Space.CODES];
+    private final Encoder encoder = new Encoder(1024);
+    private long nextSerial = Names.FIRST_SERIAL;
+    private long timeMillis;
+    private long changes;
+
+    public Store(int kernel, Rows rows, int cachedRows) {
+        this.kernel = kernel;
+        this.rows = rows;
+        this.cachedRows = cachedRows;
+        byte[] header = rows.get(HEADER_KEY);
+        if (header != null) {
+            readHeader(new Decoder(header));
+        }
+    }
+
+    public int kernel() {
+        return kernel;
+    }
+
+    /** Opens the one table of a space. */
+    public <V> Table<V> table(Space space, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
+        Table<V> table = new Table<>(this, space, sizes[space.code()], writer, reader);
+        tables.add(table);
+        return table;
+    }
+
+    /** The rows, to read spaces that have no table. */
+    public Rows rows() {
+        return rows;
+    }
+
+    /** The rows, to write to a space that has no table. */
+    public Rows rowsToChange() {
+        changes++;
+        return rows;
+    }
+
+    public long fresh(Names.Kind kind) {
+        return Names.of(kernel, takeSerials(1), kind);
+    }
+
+    /** Sets serial numbers aside, and returns the first. */
+    public long takeSerials(int serials) {
+        changes++;
+        nextSerial += serials;
+        return nextSerial - serials;
+    }
+
+    public long nextSerial() {
+        return nextSerial;
+    }
+
+    /** Since the epoch. No committed turn has seen a later time. */
+    public long timeMillis() {
+        return timeMillis;
+    }
+
+    public void advanceTime(long wallMillis) {
+        timeMillis = Math.max(timeMillis, wallMillis);
+    }
+
+    /** How many rows a table has. */
+    public long size(Space space) {
+        return tables.stream()
+                .filter(table -> table.space() == space)
+                .mapToLong(Table::size)
+                .sum();
+    }
+
+    /** Roughly how many rows have changed since the last flush. Zero only if none has. */
+    public long changes() {
+        return changes;
+    }
+
+    /** Writes every change to the rows. Values that were taken from a table must not be used after this. */
+    public void flush() {
+        boolean changed = changes > 0;
+        for (Table<?> table : tables) {
+            table.flush(cachedRows);
+            sizes[table.space().code()] = table.size();
+        }
+        if (changed) {
+            encoder.number(VERSION).number(kernel).number(nextSerial).number(timeMillis);
+            for (long size : sizes) {
+                encoder.number(size);
+            }
+            rows.put(HEADER_KEY, encoder.finish());
+        }
+        changes = 0;
+    }
+
+    /** Notes a change that will reach a table before the next flush. */
+    public void noteChange() {
+        changes++;
+    }
+
+    <V> byte[] encode(V value, BiConsumer<V, Encoder> writer) {
+        writer.accept(value, encoder);
+        return encoder.finish();
+    }
+
+    private void readHeader(Decoder in) {
+        long version = in.number();
+        if (version != VERSION) {
+            throw new IllegalStateException(
+                    "kernel " + kernel + " is stored in format " + version + ", and this release reads " + VERSION);
+        }
+        long owner = in.number();
+        if (owner != kernel) {
+            throw new IllegalStateException("these rows belong to kernel " + owner + ", not to kernel " + kernel);
+        }
+        nextSerial = in.number();
+        timeMillis = in.number();
+        Arrays.setAll(sizes, _ -> in.number());
+    }
+}

@@ -1,0 +1,233 @@
+package dev.vatline.kernel.store;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One space of rows, as objects, behind a bounded write-back cache. A row that is added and removed between two
+ * flushes is never written. A value may be changed in place only if it came from {@link #edit} or was just added.
+ */
+public final class Table<V> {
+    /** Large rows count against the cache as if they were several of this size. */
+    private static final int USUAL_ROW_BYTES = 256;
+
+    private static final class Slot<V> {
+        final Key key;
+
+        @Nullable
+        V value;
+
+        boolean isDirty;
+        boolean isStored;
+        int sizeBytes;
+
+        Slot(Key key) {
+            this.key = key;
+        }
+    }
+
+    private final Store store;
+    private final Space space;
+    private final BiConsumer<V, Encoder> writer;
+    private final Function<Decoder, V> reader;
+    private final Map<Key, Slot<V>> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final List<Slot<V>> dirty = new ArrayList<>();
+    private final List<Slot<V>> addedOrRemoved = new ArrayList<>();
+    private long size;
+    private long cachedSize;
+    private long cachedBytes;
+
+    Table(Store store, Space space, long size, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
+        this.store = store;
+        this.space = space;
+        this.size = size;
+        this.writer = writer;
+        this.reader = reader;
+    }
+
+    public long size() {
+        return size;
+    }
+
+    /** A row to read. */
+    public @Nullable V peek(long major, long minor) {
+        Slot<V> slot = find(major, minor);
+        return slot == null ? null : slot.value;
+    }
+
+    /** A row to change in place. */
+    public @Nullable V edit(long major, long minor) {
+        Slot<V> slot = find(major, minor);
+        if (slot == null) {
+            return null;
+        }
+        markDirty(slot);
+        return slot.value;
+    }
+
+    /** A row to change in place, which is added if it is absent. */
+    public V editOrAdd(long major, long minor, Supplier<V> initial) {
+        V value = edit(major, minor);
+        return value != null ? value : add(major, minor, initial.get());
+    }
+
+    /** Adds a row that is known to be absent. */
+    public V add(long major, long minor, V value) {
+        Slot<V> slot = cache.computeIfAbsent(new Key(major, minor), Slot::new);
+        if (slot.value != null) {
+            throw new IllegalStateException(space + " already has " + slot.key);
+        }
+        slot.value = value;
+        size++;
+        cachedSize++;
+        markDirty(slot);
+        addedOrRemoved.add(slot);
+        return value;
+    }
+
+    /** Adds or replaces a row, and returns what it replaced. */
+    public @Nullable V put(long major, long minor, V value) {
+        Slot<V> slot = find(major, minor);
+        if (slot == null) {
+            add(major, minor, value);
+            return null;
+        }
+        V old = slot.value;
+        slot.value = value;
+        markDirty(slot);
+        return old;
+    }
+
+    public @Nullable V remove(long major, long minor) {
+        Slot<V> slot = find(major, minor);
+        if (slot == null) {
+            return null;
+        }
+        V old = slot.value;
+        slot.value = null;
+        size--;
+        cachedSize--;
+        if (slot.isStored) {
+            markDirty(slot);
+            addedOrRemoved.add(slot);
+        } else {
+            cache.remove(slot.key);
+        }
+        return old;
+    }
+
+    /** Up to {@code limit} keys with {@code from <= key < to}, in order. */
+    public List<Key> keys(Key from, Key to, int limit) {
+        if (size == 0) {
+            return List.of();
+        }
+        // These stay dirty: whoever has one of their values may not have finished with it.
+        for (Slot<V> slot : addedOrRemoved) {
+            if (slot.isStored != (slot.value != null)) {
+                write(slot);
+            }
+        }
+        addedOrRemoved.clear();
+        return store.rows().scan(from.toBytes(space), to.toBytes(space), limit, false).stream()
+                .map(row -> Key.of(row.key()))
+                .toList();
+    }
+
+    /** Up to {@code limit} minor keys under one major key, from {@code fromMinor} up. */
+    public long[] minors(long major, long fromMinor, int limit) {
+        return keys(new Key(major, fromMinor), new Key(major + 1, 0), limit).stream()
+                .mapToLong(Key::minor)
+                .toArray();
+    }
+
+    /** Every key, for a table that is known to be small. */
+    public List<Key> allKeys() {
+        return keys(new Key(0, 0), new Key(Long.MAX_VALUE, Long.MAX_VALUE), Integer.MAX_VALUE);
+    }
+
+    Space space() {
+        return space;
+    }
+
+    void flush(int cachedRows) {
+        for (Slot<V> slot : dirty) {
+            write(slot);
+            slot.isDirty = false;
+        }
+        dirty.clear();
+        addedOrRemoved.clear();
+        if (!isOver(cachedRows)) {
+            return;
+        }
+        for (Iterator<Slot<V>> oldest = cache.values().iterator(); isOver(cachedRows); cachedSize--) {
+            cachedBytes -= oldest.next().sizeBytes;
+            oldest.remove();
+        }
+    }
+
+    private boolean isOver(int cachedRows) {
+        return cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES;
+    }
+
+    private @Nullable Slot<V> find(long major, long minor) {
+        if (size == 0) {
+            return null;
+        }
+        Key key = new Key(major, minor);
+        Slot<V> slot = cache.get(key);
+        if (slot != null) {
+            return slot.value == null ? null : slot;
+        }
+        byte[] bytes = cachedSize == size ? null : store.rows().get(key.toBytes(space));
+        if (bytes == null) {
+            return null;
+        }
+        slot = new Slot<>(key);
+        slot.value = Decoder.whole(bytes, reader);
+        slot.isStored = true;
+        resize(slot, bytes.length);
+        cachedSize++;
+        cache.put(key, slot);
+        return slot;
+    }
+
+    private void markDirty(Slot<V> slot) {
+        if (!slot.isDirty) {
+            slot.isDirty = true;
+            dirty.add(slot);
+            store.noteChange();
+        }
+    }
+
+    private void write(Slot<V> slot) {
+        V value = slot.value;
+        if (value != null) {
+            byte[] bytes = store.encode(value, writer);
+            if (slot.isStored) {
+                store.rows().put(slot.key.toBytes(space), bytes);
+            } else {
+                store.rows().insert(slot.key.toBytes(space), bytes);
+            }
+            resize(slot, bytes.length);
+        } else if (slot.isStored) {
+            store.rows().delete(slot.key.toBytes(space));
+            cache.remove(slot.key);
+            resize(slot, 0);
+        }
+        slot.isStored = value != null;
+    }
+
+    private void resize(Slot<V> slot, int sizeBytes) {
+        cachedBytes += sizeBytes - slot.sizeBytes;
+        slot.sizeBytes = sizeBytes;
+    }
+}

@@ -1,0 +1,64 @@
+package dev.vatline.kernel.turn;
+
+/** The failures that the kernel itself causes. Programs can rely on their types. */
+public final class Errors {
+    private static final String ORIGIN = "kernel";
+
+    private Errors() {}
+
+    public static Outcome.Failure notCallable() {
+        return notRun("NotCallable", "the target of the call is not an object");
+    }
+
+    public static Outcome.Failure noSuchTarget(long name) {
+        return notRun("NoSuchTarget", Names.show(name) + " does not exist");
+    }
+
+    public static Outcome.Failure vatEnded() {
+        return notRun("VatEnded", "the vat or client session that had this object has ended");
+    }
+
+    public static Outcome.Failure unanswered() {
+        return unknown("VatEnded", "the client session ended after it was given the call, and before it answered");
+    }
+
+    public static Outcome.Failure waitsForItself() {
+        return notRun("Cycle", "the call was waiting for its own result");
+    }
+
+    public static Outcome.Failure cycle() {
+        return unknown("Cycle", "the promise was resolved to itself, directly or through other promises");
+    }
+
+    public static Outcome.Failure resolverDropped() {
+        return unknown("ResolverDropped", "the promise's resolver was let go without being used");
+    }
+
+    public static Outcome.Failure pathTooLong() {
+        return unknown("PathTooLong", "the promise resolves through more than " + Limits.PATH_PROMISES + " others");
+    }
+
+    public static Outcome.Failure tooLarge() {
+        return notRun(
+                "TooLarge",
+                "with the settled promises that it mentions, the value is over " + Limits.FRAME_BYTES + " bytes");
+    }
+
+    /** For a turn or a request that broke a rule of {@link Act}. */
+    public static Outcome.Failure illegalAct(String why) {
+        return notRun("IllegalAct", why);
+    }
+
+    /** For a turn or a request that passed one of the {@link Limits}. */
+    public static Outcome.Failure overLimit(String what, long size, long limit) {
+        return notRun("TooLarge", what + " is " + size + ", and the limit is " + limit);
+    }
+
+    private static Outcome.Failure notRun(String type, String message) {
+        return new Outcome.Failure(Outcome.Certainty.NOT_RUN, type, message, ORIGIN);
+    }
+
+    private static Outcome.Failure unknown(String type, String message) {
+        return new Outcome.Failure(Outcome.Certainty.UNKNOWN, type, message, ORIGIN);
+    }
+}

@@ -1,0 +1,177 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.Output;
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.session.Principal;
+import dev.vatline.kernel.session.ToClient;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The kernel's end of its clients' connections. */
+public final class Clients {
+    private static final int PACKET_BYTES = 1 << 20;
+    private static final int EVENT_OVERHEAD_BYTES = 32;
+
+    private final Sessions sessions;
+    private final Events events;
+    private final Requests requests;
+    private final Map<Long, Attachment> connections = new HashMap<>();
+    private final List<Output> farewells = new ArrayList<>();
+
+    Clients(Sessions sessions, Events events, Requests requests) {
+        this.sessions = sessions;
+        this.events = events;
+        this.requests = requests;
+    }
+
+    public void connected(long connection, Principal principal) {
+        connections.put(connection, new Attachment(connection, principal));
+    }
+
+    public void disconnected(long connection) {
+        Attachment attachment = connections.remove(connection);
+        if (attachment != null) {
+            detach(attachment);
+        }
+    }
+
+    public void receive(long connection, byte[] packet) {
+        List<FromClient> messages = FromClient.decode(packet);
+        Attachment attachment = connections.get(connection);
+        for (FromClient message : messages) {
+            if (attachment != null && !attachment.isOver) {
+                receive(attachment, message);
+            }
+        }
+    }
+
+    public boolean hasNews() {
+        return !farewells.isEmpty() || !events.sessionsWithNews().isEmpty();
+    }
+
+    public void seal(List<Output> outputs) {
+        outputs.addAll(farewells);
+        farewells.clear();
+        for (long id : events.sessionsWithNews()) {
+            Attachment attachment = sessions.attachment(id);
+            if (attachment != null) {
+                report(attachment, outputs);
+            }
+        }
+        events.sessionsWithNews().clear();
+    }
+
+    private void receive(Attachment attachment, FromClient message) {
+        if ((message instanceof FromClient.Attach) != (attachment.session == Names.NONE)) {
+            end(attachment, "a connection must attach once, before anything else");
+            return;
+        }
+        switch (message) {
+            case FromClient.Attach attach -> attach(attachment, attach);
+            case FromClient.Request request -> {
+                Session session = sessions.edit(attachment.session);
+                if (request.sequence() == session.savedRequest + 1) {
+                    requests.run(session, attachment.principal, request);
+                } else if (request.sequence() > session.savedRequest) {
+                    end(attachment, "request " + request.sequence() + " came after " + session.savedRequest);
+                }
+            }
+            case FromClient.Acknowledge(long event) -> {
+                Session session = sessions.edit(attachment.session);
+                boolean wasFull = !events.hasRoom(session);
+                events.acknowledge(session, Math.min(event, attachment.eventsSent));
+                if (wasFull) {
+                    sessions.wake(session);
+                }
+            }
+            case FromClient.Leave _ -> {
+                Session session = sessions.edit(attachment.session);
+                report(attachment, farewells);
+                end(attachment, "the client has left");
+                sessions.leave(session);
+            }
+        }
+    }
+
+    private void attach(Attachment attachment, FromClient.Attach attach) {
+        if (attach.session().length() > Limits.KEY_BYTES) {
+            end(attachment, "a session's name can have at most " + Limits.KEY_BYTES + " characters");
+            return;
+        }
+        Session session = sessions.find(attachment.principal, attach);
+        boolean returns = session != null && session.hasIncarnation && session.incarnation == attach.incarnation();
+        if (attach.resume() && !returns) {
+            end(attachment, session == null ? "the session has expired" : "another process has taken the session over");
+            return;
+        }
+        session = session == null ? sessions.add(attachment.principal, attach) : session;
+        if (returns && attach.eventsSeen() > session.events.tail()) {
+            end(attachment, "the client has seen events that its kernel has no record of");
+            return;
+        }
+        Attachment earlier = sessions.attachment(session.id);
+        if (earlier != null && returns && earlier.connection > attachment.connection) {
+            attachment.isOver = true;
+            return;
+        }
+        if (earlier != null && returns) {
+            detach(earlier);
+        } else if (earlier != null) {
+            end(earlier, "another process has taken the session over");
+        }
+        if (returns) {
+            events.acknowledge(session, attach.eventsSeen());
+        } else {
+            sessions.begin(session, attach.incarnation());
+        }
+        attachment.session = session.id;
+        attachment.eventsSent = session.events.head();
+        sessions.connect(session, attachment);
+        events.noteNews(session.id);
+    }
+
+    private void report(Attachment attachment, List<Output> outputs) {
+        Session session = sessions.peek(attachment.session);
+        List<ToClient> messages = new ArrayList<>();
+        if (!attachment.isGreeted) {
+            messages.add(new ToClient.Attached(session.savedRequest));
+        }
+        for (long sizeBytes = 0; attachment.eventsSent < session.events.tail(); ) {
+            if (sizeBytes >= PACKET_BYTES) {
+                outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));
+                messages.clear();
+                sizeBytes = 0;
+            }
+            Event event = events.get(session, ++attachment.eventsSent);
+            messages.add(new ToClient.Numbered(attachment.eventsSent, event));
+            sizeBytes += EVENT_OVERHEAD_BYTES + event.sizeBytes();
+        }
+        if (!attachment.isGreeted || attachment.savedSent < session.savedRequest) {
+            messages.add(new ToClient.Saved(session.savedRequest));
+        }
+        attachment.isGreeted = true;
+        attachment.savedSent = session.savedRequest;
+        if (!messages.isEmpty()) {
+            outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));
+        }
+    }
+
+    private void end(Attachment attachment, String reason) {
+        farewells.add(
+                new Output.ForClient(attachment.connection, ToClient.encode(List.of(new ToClient.Ended(reason)))));
+        detach(attachment);
+    }
+
+    private void detach(Attachment attachment) {
+        if (attachment.session != Names.NONE) {
+            sessions.disconnect(attachment.session);
+        }
+        attachment.session = Names.NONE;
+        attachment.isOver = true;
+    }
+}

@@ -1,0 +1,54 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.kernel.turn.Value;
+import org.jspecify.annotations.Nullable;
+
+/** A message that a vat has saved for one of its objects. */
+final class Continuation {
+    final long object;
+    final Value message;
+
+    /** Without repeats. */
+    final long[] promises;
+
+    final long deadlineMillis;
+    final @Nullable Trace trace;
+
+    /** Whether it is really a call, kept because it failed and may be retried. */
+    final boolean isCall;
+
+    /** How many more of its promises must settle. */
+    long missing;
+
+    Continuation(
+            long object, Value message, long[] promises, long deadlineMillis, @Nullable Trace trace, boolean isCall) {
+        this.object = object;
+        this.message = message;
+        this.promises = promises;
+        this.deadlineMillis = deadlineMillis;
+        this.trace = trace;
+        this.isCall = isCall;
+    }
+
+    void write(Encoder out) {
+        message.write(out.name(object));
+        out.names(promises).number(deadlineMillis == Act.Await.NEVER ? 0 : deadlineMillis + 1);
+        out.optional(trace, Trace::write).flag(isCall).number(missing);
+    }
+
+    static Continuation read(Decoder in) {
+        Continuation continuation = new Continuation(
+                in.name(), Value.read(in), in.names(), readDeadline(in), in.optional(Trace::read), in.flag());
+        continuation.missing = in.number();
+        return continuation;
+    }
+
+    private static long readDeadline(Decoder in) {
+        long stored = in.number();
+        return stored == 0 ? Act.Await.NEVER : stored - 1;
+    }
+}

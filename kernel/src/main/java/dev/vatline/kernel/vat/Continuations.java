@@ -1,0 +1,119 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Rosters;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Trace;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Saved messages: continuations, joins, races and timers. Each keeps its object and its references alive. */
+final class Continuations {
+    private final Vats vats;
+    private final Alarms alarms;
+    private final CLists clists;
+    private final Exports exports;
+    private final Table<Continuation> continuations;
+    private final Rosters<Entry.Waiter> waiters;
+
+    Continuations(Store store, Vats vats, Alarms alarms, Protocol protocol) {
+        this.vats = vats;
+        this.alarms = alarms;
+        this.clists = protocol.clists;
+        this.exports = protocol.exports;
+        continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
+        waiters = new Rosters<>(
+                store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);
+    }
+
+    void add(long vat, Act.Await await, @Nullable Trace trace) {
+        long[] listed = await.promises();
+        long[] promises =
+                listed.length < 2 ? listed : Arrays.stream(listed).distinct().toArray();
+        long deadlineMillis = Math.max(0, await.deadlineMillis());
+        Continuation continuation =
+                new Continuation(await.object(), await.message(), promises, deadlineMillis, trace, false);
+        keep(vat, await.id(), continuation);
+        Map<Long, Integer> times = promises.length == listed.length ? Map.of() : count(listed);
+        long missing = await.needed();
+        for (long promise : promises) {
+            Entry entry = clists.use(vat, promise);
+            if (entry.isUnresolved()) {
+                waiters.add(entry.waiters(), new Entry.Waiter(await.id(), times.getOrDefault(promise, 1)));
+            } else {
+                missing -= times.getOrDefault(promise, 1);
+            }
+        }
+        continuation.missing = Math.max(0, missing);
+        if (missing <= 0) {
+            vats.notice(vat, await.id());
+        }
+    }
+
+    /** Saves a message. Unless it has a deadline or waits for promises, only a notice will make it run. */
+    void keep(long vat, long id, Continuation continuation) {
+        continuations.add(vat, id, continuation);
+        exports.hold(continuation.object, 1);
+        clists.mention(vat, continuation.message.references());
+        clists.mention(vat, continuation.promises);
+        if (continuation.deadlineMillis != Act.Await.NEVER) {
+            alarms.set(continuation.deadlineMillis, new Alarms.Alarm(Alarms.Kind.CONTINUATION, vat, id));
+        }
+    }
+
+    boolean exists(long vat, long id) {
+        return continuations.peek(vat, id) != null;
+    }
+
+    /** Removes a saved message, to run it or to cancel it. Its references stay until the end of the step. */
+    @Nullable
+    Continuation take(long vat, long id) {
+        Continuation continuation = continuations.remove(vat, id);
+        if (continuation == null) {
+            return null;
+        }
+        for (long promise : continuation.promises) {
+            Entry entry = clists.edit(vat, promise);
+            if (entry != null) {
+                waiters.remove(entry.waiters(), id);
+            }
+        }
+        clists.unmention(vat, continuation.message.references());
+        clists.unmention(vat, continuation.promises);
+        exports.release(continuation.object, 1);
+        alarms.cancel(continuation.deadlineMillis, id);
+        return continuation;
+    }
+
+    /** Tells the first waiter of a settled promise. Returns its id if that was all that it lacked. */
+    long tellWaiter(long vat, Entry entry) {
+        Entry.Waiter waiter = Objects.requireNonNull(waiters.pop(entry.waiters()));
+        Continuation continuation = Objects.requireNonNull(continuations.edit(vat, waiter.continuation()));
+        continuation.missing = Math.max(0, continuation.missing - waiter.times());
+        return continuation.missing == 0 ? waiter.continuation() : Names.NONE;
+    }
+
+    /** Up to {@code limit} of a vat's saved messages. */
+    long[] ids(long vat, int limit) {
+        return continuations.minors(vat, 0, limit);
+    }
+
+    private static Map<Long, Integer> count(long[] names) {
+        Map<Long, Integer> times = new HashMap<>();
+        for (long name : names) {
+            times.merge(name, 1, Integer::sum);
+        }
+        return times;
+    }
+}

@@ -1,0 +1,139 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.order.Export;
+import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.order.Sending;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the acts of one turn or request, once {@link Rules} has passed them. */
+final class Effects {
+    private final Store store;
+    private final Vats vats;
+    private final Heap heap;
+    private final Continuations continuations;
+    private final Exports exports;
+    private final Sending sending;
+
+    Effects(Store store, Vats vats, Heap heap, Continuations continuations, Protocol protocol) {
+        this.store = store;
+        this.vats = vats;
+        this.heap = heap;
+        this.continuations = continuations;
+        this.exports = protocol.exports;
+        this.sending = protocol.sending;
+    }
+
+    /**
+     * Applies all but the acts that only a client can make. Only sends and resolutions depend on their order.
+     *
+     * @param reply the one that a tail call would take over, or null if there can be none
+     * @return whether a tail call has taken it over
+     */
+    boolean apply(Actor actor, List<Act> acts, Outcome outcome, @Nullable Reply reply) {
+        List<Act> messages = new ArrayList<>();
+        for (Act act : acts) {
+            switch (act) {
+                case Act.Send _, Act.Resolve _ -> messages.add(act);
+                case Act.MakeObject(long object) -> makeObject(actor, object);
+                case Act.MakePromise(long promise, long resolver) ->
+                    sending.makePromise(actor.vat(), promise, resolver);
+                case Act.MakeVat make -> makeVat(actor, make);
+                default -> {}
+            }
+        }
+        boolean hasTailCall =
+                !messages.isEmpty() && send(actor, messages, new Uses(acts, outcome, reply != null), reply);
+        for (Act act : acts) {
+            if (act instanceof Act.OfVat ofVat) {
+                save(actor, ofVat);
+            }
+        }
+        return hasTailCall;
+    }
+
+    /** Sends in order. Sends that follow each other, each on a result that has no other use, go as one chain. */
+    private boolean send(Actor actor, List<Act> messages, Uses uses, @Nullable Reply reply) {
+        boolean hasTailCall = false;
+        for (int i = 0; i < messages.size(); i++) {
+            if (messages.get(i) instanceof Act.Resolve(long resolver, Outcome outcome)) {
+                sending.resolve(actor.vat(), resolver, outcome);
+                continue;
+            }
+            Act.Send first = (Act.Send) messages.get(i);
+            Act.Send last = first;
+            List<Value> chain = new ArrayList<>(List.of(first.message()));
+            long sizeBytes = first.message().sizeBytes();
+            while (i + 1 < messages.size()
+                    && messages.get(i + 1) instanceof Act.Send next
+                    && next.target() == last.result()
+                    && uses.of(last.result()).isOnlyCalledOnce()
+                    && sizeBytes + next.message().sizeBytes() <= Limits.VALUE_BYTES) {
+                chain.add(next.message());
+                sizeBytes += next.message().sizeBytes();
+                last = next;
+                i++;
+            }
+            Sending.Result result = result(last.result(), uses, reply);
+            hasTailCall |= result instanceof Sending.Result.Returned;
+            sending.send(actor.vat(), first.target(), chain, result, actor.contextFor(first.target()));
+        }
+        return hasTailCall;
+    }
+
+    private static Sending.Result result(long promise, Uses uses, @Nullable Reply reply) {
+        if (promise == Names.NONE) {
+            return new Sending.Result.Unused();
+        }
+        Uses.Use use = uses.of(promise);
+        if (use.escapes || use.calls > 0 || (use.isReturned && use.isAwaited)) {
+            return new Sending.Result.Held(promise);
+        }
+        if (use.isReturned) {
+            return new Sending.Result.Returned(Objects.requireNonNull(reply));
+        }
+        return use.isAwaited ? new Sending.Result.Awaited(promise) : new Sending.Result.Unused();
+    }
+
+    private void save(Actor actor, Act.OfVat act) {
+        switch (act) {
+            case Act.Save(long object, Value state) -> heap.save(actor.vat(), object, state);
+            case Act.Put put -> {
+                heap.put(actor.vat(), put.object(), put.key(), put.row());
+                exports.noteRows(put.object());
+            }
+            case Act.Await await -> continuations.add(actor.vat(), await, actor.trace());
+            case Act.Cancel(long id) -> continuations.take(actor.vat(), id);
+            case Act.EndVat(long object) -> {
+                Export export = exports.find(object);
+                if (export != null && export.vat() != actor.vat()) {
+                    vats.end(export.vat());
+                }
+            }
+            case Act.MakeVat _ -> {}
+        }
+    }
+
+    private void makeObject(Actor actor, long object) {
+        sending.makeObject(actor.vat(), object, actor.vat());
+        if (!actor.isClient()) {
+            heap.save(actor.vat(), object, Value.EMPTY);
+        }
+    }
+
+    private void makeVat(Actor actor, Act.MakeVat make) {
+        Vat vat = vats.add(new Vat(store.fresh(Names.Kind.RECORD), make.name(), make.program(), false));
+        sending.makeObject(actor.vat(), make.root(), vat.id);
+        heap.save(vat.id, make.root(), new Value(make.state(), Value.EMPTY.references()));
+    }
+}

@@ -1,0 +1,72 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.turn.Errors;
+import java.util.Arrays;
+
+/** Takes an ended vat apart in small steps. Its objects stay as names, which reject calls, until nobody holds them. */
+final class Ending {
+    private static final int STEP_ROWS = 64;
+
+    private final Vats vats;
+    private final Heap heap;
+    private final Continuations continuations;
+    private final Sessions sessions;
+    private final Protocol protocol;
+
+    Ending(Vats vats, Heap heap, Continuations continuations, Sessions sessions, Protocol protocol) {
+        this.vats = vats;
+        this.heap = heap;
+        this.continuations = continuations;
+        this.sessions = sessions;
+        this.protocol = protocol;
+    }
+
+    /** Returns false once the vat is gone. */
+    boolean step(Vat vat) {
+        if (!vat.notices.isEmpty()) {
+            vats.notices.pop(vat.id, vat.notices);
+        } else if (!vat.inbox.isEmpty()) {
+            discard(vat.inbox.head(), vats.inboxes.pop(vat.id, vat.inbox));
+        } else if (!(vat.isSession && sessions.dismantle(vat.id)) && !removeRows(vat.id)) {
+            vats.remove(vat.id);
+            return false;
+        }
+        return true;
+    }
+
+    private void discard(long index, Mail mail) {
+        switch (mail) {
+            case Mail.Delivery(Call call) -> protocol.replies.reject(call, Errors.vatEnded());
+            case Mail.Told told -> protocol.transit.discard(told.answer().copies());
+            case Mail.Unheld(long object) -> {
+                if (protocol.exports.isUnheld(object, index)) {
+                    protocol.exports.remove(object);
+                }
+            }
+        }
+    }
+
+    private boolean removeRows(long vat) {
+        long[] saved = continuations.ids(vat, STEP_ROWS);
+        if (saved.length > 0) {
+            Arrays.stream(saved).forEach(id -> continuations.take(vat, id));
+            return true;
+        }
+        long[] objects = heap.objects(vat, STEP_ROWS);
+        for (long object : objects) {
+            if (heap.removeRows(vat, object, STEP_ROWS)) {
+                return true;
+            }
+            heap.removeState(vat, object);
+        }
+        if (objects.length > 0) {
+            return true;
+        }
+        long[] names = protocol.clists.names(vat, 0, STEP_ROWS);
+        Arrays.stream(names).forEach(name -> protocol.retirement.abandon(vat, name));
+        return names.length > 0;
+    }
+}

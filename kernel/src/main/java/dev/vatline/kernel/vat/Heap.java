@@ -1,0 +1,101 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Value;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Objects' saved fields and rows. What they mention stays in their vat's c-list. */
+final class Heap {
+    private static final int PREFIX_BYTES = 1 + Long.BYTES;
+    private static final byte[] NO_KEY = {};
+
+    private final Store store;
+    private final CLists clists;
+    private final Table<Value> states;
+
+    Heap(Store store, CLists clists) {
+        this.store = store;
+        this.clists = clists;
+        states = store.table(Space.STATES, Value::write, Value::read);
+    }
+
+    @Nullable
+    Value state(long vat, long object) {
+        return states.peek(vat, object);
+    }
+
+    void save(long vat, long object, Value state) {
+        clists.replace(vat, object, states.put(vat, object, state), state);
+    }
+
+    void removeState(long vat, long object) {
+        clists.replace(vat, object, states.remove(vat, object), null);
+    }
+
+    /** Up to {@code limit} of the objects that a vat has. */
+    long[] objects(long vat, int limit) {
+        return states.minors(vat, 0, limit);
+    }
+
+    @Nullable
+    Value row(long owner, byte[] key) {
+        byte[] bytes = store.rows().get(key(owner, key));
+        return bytes == null ? null : Decoder.whole(bytes, Value::read);
+    }
+
+    List<Delivery.SavedRow> rows(long owner, byte[] from, byte[] to, int limit, boolean descending) {
+        return scan(key(owner, from), key(owner, to), limit, descending);
+    }
+
+    /** Saves a row, or deletes it if {@code row} is null. */
+    void put(long vat, long owner, byte[] key, @Nullable Value row) {
+        Value old = row(owner, key);
+        clists.replace(vat, owner, old, row);
+        if (row != null) {
+            Encoder out = new Encoder(row.sizeBytes() + 16);
+            row.write(out);
+            if (old == null) {
+                store.rowsToChange().insert(key(owner, key), out.finish());
+            } else {
+                store.rowsToChange().put(key(owner, key), out.finish());
+            }
+        } else if (old != null) {
+            store.rowsToChange().delete(key(owner, key));
+        }
+    }
+
+    /** Deletes up to {@code limit} of an owner's rows, and returns whether there may be more. */
+    boolean removeRows(long vat, long owner, int limit) {
+        List<Delivery.SavedRow> rows = scan(key(owner, NO_KEY), key(owner + 1, NO_KEY), limit, false);
+        for (Delivery.SavedRow row : rows) {
+            clists.replace(vat, owner, row.value(), null);
+            store.rowsToChange().delete(key(owner, row.key()));
+        }
+        return rows.size() == limit;
+    }
+
+    private List<Delivery.SavedRow> scan(byte[] from, byte[] to, int limit, boolean descending) {
+        return store.rows().scan(from, to, limit, descending).stream()
+                .map(row -> new Delivery.SavedRow(
+                        Arrays.copyOfRange(row.key(), PREFIX_BYTES, row.key().length),
+                        Decoder.whole(row.value(), Value::read)))
+                .toList();
+    }
+
+    private static byte[] key(long owner, byte[] key) {
+        return ByteBuffer.allocate(PREFIX_BYTES + key.length)
+                .put(Space.OBJECT_ROWS.code())
+                .putLong(owner)
+                .put(key)
+                .array();
+    }
+}

@@ -1,0 +1,39 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Programs;
+
+/** The parts that run vats and sessions, wired together over the ordering protocol. */
+public final class Hosting {
+    public final Protocol protocol;
+    public final Failures failures;
+    public final Scheduler scheduler;
+    public final Clients clients;
+
+    public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
+        Vats vats = new Vats(store, agenda);
+        protocol = new Protocol(store, settings, agenda, vats, this::recordUnobserved);
+        Heap heap = new Heap(store, protocol.clists);
+        Continuations continuations = new Continuations(store, vats, alarms, protocol);
+        failures = new Failures(store, vats, continuations);
+        Effects effects = new Effects(store, vats, heap, continuations, protocol);
+        Turns turns = new Turns(store, programs, heap, effects, failures, protocol);
+        Events events = new Events(store, protocol.clists);
+        OpenCalls openCalls = new OpenCalls(store, events, protocol);
+        SessionRows rows = new SessionRows(store, settings, heap, continuations);
+        Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows, protocol.clists);
+        Requests requests = new Requests(store.kernel(), vats, effects, sessions, events, openCalls, rows, protocol);
+        clients = new Clients(sessions, events, requests);
+        Ending ending = new Ending(vats, heap, continuations, sessions, protocol);
+        scheduler = new Scheduler(vats, heap, continuations, turns, sessions, ending, protocol);
+    }
+
+    private void recordUnobserved(Outcome.Failure failure) {
+        failures.record(failure);
+    }
+}

@@ -1,0 +1,169 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Export;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.session.Principal;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a client's requests. Each is one turn of its session's vat: all of its acts take effect, or none. */
+final class Requests {
+    private final int self;
+    private final Vats vats;
+    private final Effects effects;
+    private final Sessions sessions;
+    private final Events events;
+    private final OpenCalls openCalls;
+    private final SessionRows rows;
+    private final Protocol protocol;
+
+    Requests(
+            int self,
+            Vats vats,
+            Effects effects,
+            Sessions sessions,
+            Events events,
+            OpenCalls openCalls,
+            SessionRows rows,
+            Protocol protocol) {
+        this.self = self;
+        this.vats = vats;
+        this.effects = effects;
+        this.sessions = sessions;
+        this.events = events;
+        this.openCalls = openCalls;
+        this.rows = rows;
+        this.protocol = protocol;
+    }
+
+    void run(Session session, Principal principal, FromClient.Request request) {
+        Actor actor = new Actor(session.id, Names.NONE, request.trace(), principal.grant());
+        FromClient.Once once = request.once();
+        Outcome.Failure breach = Rules.check(actor, new Rights(session), request.acts(), Outcome.Data.NOTHING);
+        if (breach == null && once != null) {
+            breach = check(once, request.acts());
+        }
+        long first = once == null ? Names.NONE : rows.firstResult(session, once.key());
+        if (breach != null) {
+            events.add(session, new Event.Refused(request.sequence(), breach));
+        } else if (once != null && first != Names.NONE) {
+            protocol.sending.makeAlias(session.id, once.result(), first);
+            keep(session, once.result());
+        } else {
+            effects.apply(actor, request.acts(), Outcome.Data.NOTHING, null);
+            apply(session, request.acts());
+            if (once != null) {
+                rows.remember(session, once);
+            }
+        }
+        request.acts().forEach(act -> spend(session, act));
+        if (session.lastSerial >= session.nextLease) {
+            sessions.renewLease(session);
+        }
+        session.savedRequest = request.sequence();
+        events.noteNews(session.id);
+        protocol.router.endStep();
+    }
+
+    private void apply(Session session, List<Act> acts) {
+        for (Act act : acts) {
+            switch (act) {
+                case Act.Keep(long name) -> keep(session, name);
+                case Act.Release(long name, int times) -> events.release(session, name, times);
+                case Act.Publish(String label, long object) -> rows.publish(session, label, object);
+                case Act.Answer(long call, Outcome outcome) -> {
+                    openCalls.answer(session, call, outcome);
+                    sessions.wake(session);
+                }
+                case Act.Common _, Act.OfVat _ -> {}
+            }
+        }
+    }
+
+    private void keep(Session session, long name) {
+        Entry entry = events.keep(session, name);
+        if (entry.kept == 1 && entry.outcome() != null) {
+            vats.notice(session.id, name);
+        }
+    }
+
+    private static Outcome.@Nullable Failure check(FromClient.Once once, List<Act> acts) {
+        if (once.key().length() > Limits.KEY_BYTES) {
+            return Errors.overLimit("an idempotency key's length", once.key().length(), Limits.KEY_BYTES);
+        }
+        boolean isMade =
+                acts.stream().flatMapToLong(act -> Arrays.stream(made(act))).anyMatch(name -> name == once.result());
+        List<Act> counts = acts.stream()
+                .filter(act -> act instanceof Act.Keep || act instanceof Act.Release)
+                .toList();
+        return isMade && Names.isPromise(once.result()) && counts.equals(List.of(new Act.Keep(once.result())))
+                ? null
+                : Errors.illegalAct("an idempotent request must make its result, and keep that and nothing else");
+    }
+
+    /** A name is used up even by a request that was refused, so the client's leases move on in step with the kernel's. */
+    private void spend(Session session, Act act) {
+        for (long name : made(act)) {
+            if (Names.maker(name) == self && session.isLeased(Names.serial(name))) {
+                session.lastSerial = Math.max(session.lastSerial, Names.serial(name));
+            }
+        }
+    }
+
+    private static long[] made(Act act) {
+        return switch (act) {
+            case Act.Send send -> new long[] {send.result()};
+            case Act.MakeObject(long object) -> new long[] {object};
+            case Act.MakePromise(long promise, long resolver) -> new long[] {promise, resolver};
+            default -> new long[0];
+        };
+    }
+
+    private final class Rights implements Rules.Rights {
+        private final Session session;
+
+        Rights(Session session) {
+            this.session = session;
+        }
+
+        @Override
+        public boolean isFresh(long name) {
+            return Names.maker(name) == self
+                    && Names.serial(name) > session.lastSerial
+                    && session.isLeased(Names.serial(name));
+        }
+
+        @Override
+        public boolean holds(long name) {
+            return events.kept(session, name) > 0 || isOwn(name);
+        }
+
+        @Override
+        public @Nullable String objection(Act.OfClient act) {
+            return switch (act) {
+                case Act.Answer answer
+                when !openCalls.isDelivered(session, answer.call()) -> "there is no such call to answer";
+                case Act.Publish(String _, long object)
+                when object != Names.NONE
+                        && !isOwn(object)
+                        && !(isFresh(object) && Names.kind(object) == Names.Kind.OBJECT) ->
+                    "only the client's own objects can be published";
+                default -> null;
+            };
+        }
+
+        private boolean isOwn(long name) {
+            Export export = protocol.exports.find(name);
+            return export != null && export.vat() == session.id;
+        }
+    }
+}

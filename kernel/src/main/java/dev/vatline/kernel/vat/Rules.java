@@ -1,0 +1,177 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the acts of one turn or request, before any is applied. This is what confines a vat to its c-list. */
+final class Rules {
+    /** What depends on who acts. */
+    interface Rights {
+        /** Whether a name was set aside for this turn or request to make. */
+        boolean isFresh(long name);
+
+        /** Whether a name that was not made just now may be used. */
+        boolean holds(long name);
+
+        /** Why a client cannot make this act, or null. */
+        @Nullable
+        String objection(Act.OfClient act);
+    }
+
+    private final Actor actor;
+    private final Rights rights;
+    private final Set<Long> made = new HashSet<>();
+    private final Set<Long> roots = new HashSet<>();
+    private long sizeBytes;
+    private Outcome.@Nullable Failure breach;
+
+    private Rules(Actor actor, Rights rights) {
+        this.actor = actor;
+        this.rights = rights;
+    }
+
+    /** The first rule that the acts or the outcome break, or null. */
+    static Outcome.@Nullable Failure check(Actor actor, Rights rights, List<Act> acts, Outcome outcome) {
+        Rules rules = new Rules(actor, rights);
+        rules.limit("the number of sends and saves", acts.size(), Limits.TURN_ACTS);
+        for (int i = 0; i < acts.size() && rules.breach == null; i++) {
+            rules.check(acts.get(i));
+        }
+        rules.check(outcome);
+        rules.limit("the size in bytes of all that is sent and saved", rules.sizeBytes, Limits.TURN_BYTES);
+        return rules.breach;
+    }
+
+    private void check(Act act) {
+        require(
+                actor.isClient() ? !(act instanceof Act.OfVat) : !(act instanceof Act.OfClient),
+                "this act is not open to its maker",
+                Names.NONE);
+        switch (act) {
+            case Act.Send send -> {
+                if (!Names.isHost(send.target())) {
+                    use(send.target());
+                }
+                check(send.message());
+                if (send.result() != Names.NONE) {
+                    make(send.result(), Names.Kind.PROMISE);
+                }
+            }
+            case Act.MakeObject(long object) -> make(object, Names.Kind.OBJECT);
+            case Act.MakePromise(long promise, long resolver) -> {
+                make(promise, Names.Kind.PROMISE);
+                make(resolver, Names.Kind.RESOLVER);
+            }
+            case Act.Resolve(long resolver, Outcome outcome) -> {
+                require(Names.kind(resolver) == Names.Kind.RESOLVER, "is not a resolver", resolver);
+                use(resolver);
+                check(outcome);
+            }
+            case Act.OfVat ofVat -> checkOfVat(ofVat);
+            case Act.OfClient ofClient -> checkOfClient(ofClient);
+        }
+    }
+
+    private void checkOfVat(Act.OfVat act) {
+        switch (act) {
+            case Act.Save(long object, Value state) -> {
+                touch(object);
+                check(state);
+            }
+            case Act.Put put -> {
+                touch(put.object());
+                limit("a key's size in bytes", put.key().length, Limits.KEY_BYTES);
+                sizeBytes += put.key().length;
+                check(Objects.requireNonNullElse(put.row(), Value.EMPTY));
+            }
+            case Act.Await await -> {
+                make(await.id(), Names.Kind.RECORD);
+                touch(await.object());
+                check(await.message());
+                check(new Value(Value.EMPTY.bytes(), await.promises()));
+            }
+            case Act.Cancel _ -> {}
+            case Act.MakeVat make -> {
+                require(Names.isHost(actor.object()), "cannot make vats", actor.object());
+                make(make.root(), Names.Kind.OBJECT);
+                roots.add(make.root());
+                check(new Value(make.state(), Value.EMPTY.references()));
+            }
+            case Act.EndVat(long object) -> {
+                require(Names.isHost(actor.object()) && !Names.isHost(object), "cannot end that vat", actor.object());
+                require(Names.maker(object) == Names.maker(actor.vat()), "is in another kernel", object);
+                use(object);
+            }
+        }
+    }
+
+    private void checkOfClient(Act.OfClient act) {
+        switch (act) {
+            case Act.Keep(long name) -> use(name);
+            case Act.Release _ -> {}
+            case Act.Answer answer -> check(answer.outcome());
+            case Act.Publish(String label, long object) -> {
+                limit("a label's length", label.length(), Limits.KEY_BYTES);
+                if (object != Names.NONE) {
+                    use(object);
+                }
+            }
+        }
+        String objection = rights.objection(act);
+        require(objection == null, String.valueOf(objection), Names.NONE);
+    }
+
+    private void check(Outcome outcome) {
+        check(outcome.sizeBytes(), outcome.references());
+    }
+
+    private void check(Value value) {
+        check(value.sizeBytes(), value.references());
+    }
+
+    private void check(int valueBytes, long[] references) {
+        limit("a value's size in bytes", valueBytes, Limits.VALUE_BYTES);
+        sizeBytes += valueBytes;
+        for (long name : references) {
+            use(name);
+        }
+    }
+
+    private void use(long name) {
+        boolean isHeld = Names.isHost(name) ? !actor.isClient() : made.contains(name) || rights.holds(name);
+        require(isHeld && Names.kind(name) != Names.Kind.RECORD, "is not a reference that is held here", name);
+    }
+
+    private void make(long name, Names.Kind kind) {
+        require(
+                Names.kind(name) == kind && rights.isFresh(name) && made.add(name),
+                "is not a fresh name of the right kind",
+                name);
+    }
+
+    private void touch(long object) {
+        boolean isNew = Names.kind(object) == Names.Kind.OBJECT && made.contains(object) && !roots.contains(object);
+        require(object == actor.object() || isNew, "is neither this turn's object nor a new one", object);
+    }
+
+    private void limit(String what, long size, long limit) {
+        if (size > limit && breach == null) {
+            breach = Errors.overLimit(what, size, limit);
+        }
+    }
+
+    private void require(boolean holds, String why, long name) {
+        if (!holds && breach == null) {
+            breach = Errors.illegalAct(name == Names.NONE ? why : Names.show(name) + " " + why);
+        }
+    }
+}

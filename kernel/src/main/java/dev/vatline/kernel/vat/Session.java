@@ -1,0 +1,99 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.store.Span;
+import dev.vatline.kernel.turn.Names;
+
+/** What is stored of a client's session, beside its vat. An incarnation is one client process's time in it. */
+final class Session {
+    /** A client can make two names in each act of a request. */
+    static final int LEASE_SERIALS = 1 << 18;
+
+    final long id;
+    final byte[] nameKey;
+    final boolean isLasting;
+
+    /** Counts up whenever an incarnation starts or ends, so that what an earlier one kept can be told apart. */
+    long epoch;
+
+    boolean hasIncarnation;
+    long incarnation;
+    long savedRequest;
+
+    /** The first serial of the lease in use, and of the next. */
+    long lease;
+
+    long nextLease;
+    long lastSerial;
+
+    /** Event number n is at index n - 1. */
+    Span events = new Span();
+
+    long eventBytes;
+
+    /** Where the search for what earlier incarnations kept has got to in the c-list, or none. */
+    long sweepFrom = Names.NONE;
+
+    long openCalls;
+
+    /** The open calls up to this one have been given to this incarnation. */
+    long lastDelivered = Names.NONE;
+
+    long deliveredCalls;
+    long deliveredBytes;
+
+    /** Whether it had a connection when that was last looked at. */
+    boolean wasConnected;
+
+    long alarmMillis;
+
+    Session(long id, byte[] nameKey, boolean isLasting) {
+        this.id = id;
+        this.nameKey = nameKey;
+        this.isLasting = isLasting;
+    }
+
+    boolean isLeased(long serial) {
+        return (serial >= lease && serial < lease + LEASE_SERIALS)
+                || (serial >= nextLease && serial < nextLease + LEASE_SERIALS);
+    }
+
+    void write(Encoder out) {
+        out.name(id)
+                .bytes(nameKey)
+                .flag(isLasting)
+                .number(epoch)
+                .flag(hasIncarnation)
+                .number(incarnation);
+        out.number(savedRequest).number(lease).number(nextLease).number(lastSerial);
+        events.write(out);
+        out.number(eventBytes)
+                .name(sweepFrom)
+                .number(openCalls)
+                .name(lastDelivered)
+                .number(deliveredCalls);
+        out.number(deliveredBytes).flag(wasConnected).number(alarmMillis);
+    }
+
+    static Session read(Decoder in) {
+        Session session = new Session(in.name(), in.bytes(), in.flag());
+        session.epoch = in.number();
+        session.hasIncarnation = in.flag();
+        session.incarnation = in.number();
+        session.savedRequest = in.number();
+        session.lease = in.number();
+        session.nextLease = in.number();
+        session.lastSerial = in.number();
+        session.events = Span.read(in);
+        session.eventBytes = in.number();
+        session.sweepFrom = in.name();
+        session.openCalls = in.number();
+        session.lastDelivered = in.name();
+        session.deliveredCalls = in.number();
+        session.deliveredBytes = in.number();
+        session.wasConnected = in.flag();
+        session.alarmMillis = in.number();
+        return session;
+    }
+}

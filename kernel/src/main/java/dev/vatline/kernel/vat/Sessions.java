@@ -1,0 +1,221 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.session.Principal;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Span;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
+final class Sessions {
+    private static final int STEP_ROWS = 64;
+
+    private final Store store;
+    private final Settings settings;
+    private final Vats vats;
+    private final Alarms alarms;
+    private final Events events;
+    private final OpenCalls openCalls;
+    private final SessionRows rows;
+    private final CLists clists;
+    private final Table<Session> sessions;
+
+    /** The connection that each session is attached to. A new leader starts with none. */
+    private final Map<Long, Attachment> attachments = new HashMap<>();
+
+    Sessions(
+            Store store,
+            Settings settings,
+            Vats vats,
+            Alarms alarms,
+            Events events,
+            OpenCalls openCalls,
+            SessionRows rows,
+            CLists clists) {
+        this.store = store;
+        this.settings = settings;
+        this.vats = vats;
+        this.alarms = alarms;
+        this.events = events;
+        this.openCalls = openCalls;
+        this.rows = rows;
+        this.clists = clists;
+        sessions = store.table(Space.SESSIONS, Session::write, Session::read);
+    }
+
+    Session edit(long id) {
+        return Objects.requireNonNull(sessions.edit(id, 0));
+    }
+
+    Session peek(long id) {
+        return Objects.requireNonNull(sessions.peek(id, 0));
+    }
+
+    @Nullable
+    Session find(Principal principal, FromClient.Attach attach) {
+        byte[] id = store.rows().get(nameKey(principal, attach));
+        return id == null ? null : edit(Decoder.whole(id, Decoder::name));
+    }
+
+    Session add(Principal principal, FromClient.Attach attach) {
+        long id = vats.add(new Vat(store.fresh(Names.Kind.RECORD), attach.session(), "", true)).id;
+        byte[] nameKey = nameKey(principal, attach);
+        store.rowsToChange().insert(nameKey, new Encoder().name(id).finish());
+        return sessions.add(id, 0, new Session(id, nameKey, attach.lasting()));
+    }
+
+    /** Starts an incarnation, in place of any other. */
+    void begin(Session session, long incarnation) {
+        finish(session);
+        session.hasIncarnation = true;
+        session.incarnation = incarnation;
+        rows.published(session).forEach(event -> events.add(session, event));
+        renewLease(session);
+        renewLease(session);
+    }
+
+    void renewLease(Session session) {
+        session.lease = session.nextLease;
+        session.nextLease = store.takeSerials(Session.LEASE_SERIALS);
+        events.add(session, new Event.Lease(session.nextLease, Session.LEASE_SERIALS));
+    }
+
+    /** Ends the incarnation, and the session too unless it is lasting. */
+    void leave(Session session) {
+        if (session.isLasting) {
+            finish(session);
+        } else {
+            end(session);
+        }
+    }
+
+    @Nullable
+    Attachment attachment(long id) {
+        return attachments.get(id);
+    }
+
+    void connect(Session session, Attachment attachment) {
+        attachments.put(session.id, attachment);
+        watch(session, true);
+        wake(session);
+    }
+
+    void disconnect(long id) {
+        attachments.remove(id);
+        watch(edit(id), false);
+    }
+
+    void wake(Session session) {
+        vats.wake(vats.edit(session.id));
+    }
+
+    /** A session ends when it has had no connection from one of its alarms to the next. */
+    void expire(long id) {
+        Session session = edit(id);
+        if (session.wasConnected) {
+            watch(session, attachments.containsKey(id));
+        } else {
+            end(session);
+        }
+    }
+
+    /** Does a step of the session's own work, and returns false if there was none. */
+    boolean step(long id) {
+        if (peek(id).sweepFrom != Names.NONE) {
+            events.sweep(edit(id));
+        } else if (openCalls.isBehind(peek(id))) {
+            openCalls.catchUp(edit(id));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    boolean hasRoom(long id) {
+        return events.hasRoom(peek(id));
+    }
+
+    /** Acts on a notice: a promise that has settled, or an idempotency key whose time is up. */
+    void notice(long id, long settled, @Nullable Continuation expiry) {
+        Session session = edit(id);
+        if (expiry != null) {
+            rows.forget(session, expiry);
+        }
+        if (settled != Names.NONE && events.kept(session, settled) > 0) {
+            Outcome outcome = Objects.requireNonNull(clists.use(id, settled).outcome());
+            events.give(session, outcome.references(), following -> new Event.Told(settled, outcome, following));
+        }
+    }
+
+    void deliver(long id, Call call) {
+        openCalls.add(edit(id), call);
+    }
+
+    void collected(long id, long object) {
+        events.add(edit(id), new Event.Collected(object));
+    }
+
+    /** Removes some of an ended session's own rows, and returns false if there were none left. */
+    boolean dismantle(long id) {
+        Session session = sessions.edit(id, 0);
+        if (session == null) {
+            return false;
+        }
+        if (session.openCalls > 0) {
+            openCalls.abandon(session);
+        } else if (!rows.remove(session, STEP_ROWS)) {
+            sessions.remove(id, 0);
+        }
+        return true;
+    }
+
+    private void finish(Session session) {
+        events.acknowledge(session, Long.MAX_VALUE);
+        session.events = new Span();
+        session.sweepFrom = session.epoch++ == 0 ? Names.NONE : 1;
+        session.hasIncarnation = false;
+        session.savedRequest = 0;
+        session.lastDelivered = Names.NONE;
+        session.deliveredCalls = 0;
+        session.deliveredBytes = 0;
+        wake(session);
+    }
+
+    private void end(Session session) {
+        finish(session);
+        alarms.cancel(session.alarmMillis, session.id);
+        store.rowsToChange().delete(session.nameKey);
+        vats.end(session.id);
+    }
+
+    private void watch(Session session, boolean isConnected) {
+        alarms.cancel(session.alarmMillis, session.id);
+        session.wasConnected = isConnected;
+        session.alarmMillis =
+                store.timeMillis() + (session.isLasting ? settings.lastingSessionMillis() : settings.sessionMillis());
+        alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id));
+    }
+
+    private static byte[] nameKey(Principal principal, FromClient.Attach attach) {
+        return new Encoder()
+                .tag(Space.SESSION_NAMES.code())
+                .text(principal.name())
+                .flag(attach.lasting())
+                .text(attach.session())
+                .finish();
+    }
+}

@@ -1,0 +1,183 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.order.Replies;
+import dev.vatline.kernel.order.Sending;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.kernel.turn.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a program's turns: one message to one object, and then all of its effects or none. */
+final class Turns {
+    private static final long[] NO_PROMISES = {};
+
+    private final Store store;
+    private final Programs programs;
+    private final Heap heap;
+    private final Effects effects;
+    private final Failures failures;
+    private final CLists clists;
+    private final Replies replies;
+    private final Sending sending;
+
+    Turns(Store store, Programs programs, Heap heap, Effects effects, Failures failures, Protocol protocol) {
+        this.store = store;
+        this.programs = programs;
+        this.heap = heap;
+        this.effects = effects;
+        this.failures = failures;
+        this.clists = protocol.clists;
+        this.replies = protocol.replies;
+        this.sending = protocol.sending;
+    }
+
+    /** Delivers the first message of a call, whose references the vat has adopted. */
+    void deliver(Vat vat, Call call) {
+        Value message = call.steps().first().value();
+        byte[] grant = Names.isHost(call.target()) ? call.context().grant() : null;
+        Actor actor = new Actor(vat.id, call.target(), call.context().trace(), null);
+        Turn turn = new View(vat, actor, message, false, grant).run();
+        boolean isLast = call.steps().rest() == null;
+        if (turn.outcome() instanceof Outcome.Failure failure
+                && turn.acts().isEmpty()
+                && isLast
+                && grant == null
+                && replies.stillWanted(call.reply()).equals(Reply.NONE)) {
+            failures.record(vat, toRetry(actor, message, true), failure);
+        } else if (!effects.apply(actor, turn.acts(), turn.outcome(), isLast ? call.reply() : null)) {
+            sending.answer(vat.id, call, turn.outcome());
+        }
+    }
+
+    void resume(Vat vat, Continuation continuation) {
+        Actor actor = new Actor(vat.id, continuation.object, continuation.trace, null);
+        Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
+        effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
+        if (turn.outcome() instanceof Outcome.Failure failure) {
+            failures.record(vat, toRetry(actor, continuation.message, continuation.isCall), failure);
+        }
+    }
+
+    private static Continuation toRetry(Actor actor, Value message, boolean isCall) {
+        return new Continuation(actor.object(), message, NO_PROMISES, Act.Await.NEVER, actor.trace(), isCall);
+    }
+
+    /** What one turn can read, and what it may use. */
+    private final class View implements Delivery, Rules.Rights {
+        private final Vat vat;
+        private final Actor actor;
+        private final Value message;
+        private final boolean isContinuation;
+        private final byte @Nullable [] grant;
+        private final long firstSerial = store.nextSerial();
+
+        View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
+            this.vat = vat;
+            this.actor = actor;
+            this.message = message;
+            this.isContinuation = isContinuation;
+            this.grant = grant;
+        }
+
+        Turn run() {
+            Turn turn = programs.run(this);
+            Outcome.Failure breach = Rules.check(actor, this, turn.acts(), turn.outcome());
+            return breach == null ? turn : Turn.failed(breach.asRan());
+        }
+
+        @Override
+        public String vatName() {
+            return vat.name;
+        }
+
+        @Override
+        public String program() {
+            return vat.program;
+        }
+
+        @Override
+        public long object() {
+            return actor.object();
+        }
+
+        @Override
+        public Value message() {
+            return message;
+        }
+
+        @Override
+        public boolean isContinuation() {
+            return isContinuation;
+        }
+
+        @Override
+        public byte @Nullable [] grant() {
+            return grant;
+        }
+
+        @Override
+        public long timeMillis() {
+            return store.timeMillis();
+        }
+
+        @Override
+        public @Nullable Value state() {
+            return heap.state(vat.id, object());
+        }
+
+        @Override
+        public @Nullable Value row(byte[] key) {
+            return heap.row(object(), key);
+        }
+
+        @Override
+        public @Nullable Value hostRow(byte[] key) {
+            return heap.row(Names.host(store.kernel()), key);
+        }
+
+        @Override
+        public List<SavedRow> rows(byte[] from, byte[] to, int limit, boolean descending) {
+            return heap.rows(object(), from, to, limit, descending);
+        }
+
+        @Override
+        public @Nullable Outcome outcome(long promise) {
+            Entry entry = clists.peek(vat.id, promise);
+            return entry == null ? null : entry.outcome();
+        }
+
+        @Override
+        public long fresh(Names.Kind kind) {
+            return store.fresh(kind);
+        }
+
+        @Override
+        public boolean isFresh(long name) {
+            return Names.maker(name) == store.kernel()
+                    && Names.serial(name) >= firstSerial
+                    && Names.serial(name) < store.nextSerial();
+        }
+
+        @Override
+        public boolean holds(long name) {
+            Entry entry = name == object() ? null : clists.peek(vat.id, name);
+            return name == object() || (entry != null && entry.isUsable());
+        }
+
+        @Override
+        public String objection(Act.OfClient act) {
+            return "a vat is not a client";
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** How one turn uses the results of its own sends. That decides how much of the protocol each result needs. */
+final class Uses {
+    /** The uses of one result. */
+    static final class Use {
+        int calls;
+        boolean isAwaited;
+        boolean isReturned;
+
+        /** Whether it is stored or passed, or could be used again before it has settled. */
+        boolean escapes;
+
+        boolean isOnlyCalledOnce() {
+            return calls == 1 && !isAwaited && !isReturned && !escapes;
+        }
+    }
+
+    private final Map<Long, Use> results = new HashMap<>();
+
+    /** {@code canTailCall} says whether the turn's reply could be handed on to one of its sends. */
+    Uses(List<Act> acts, Outcome outcome, boolean canTailCall) {
+        for (Act act : acts) {
+            note(act);
+        }
+        if (canTailCall && outcome instanceof Outcome.Reference(long name) && results.containsKey(name)) {
+            of(name).isReturned = true;
+        } else {
+            escape(outcome.references());
+        }
+    }
+
+    Use of(long result) {
+        return Objects.requireNonNull(results.get(result));
+    }
+
+    private void note(Act act) {
+        switch (act) {
+            case Act.Send send -> {
+                Use target = results.get(send.target());
+                if (target != null) {
+                    target.calls++;
+                }
+                escape(send.message().references());
+                if (send.result() != Names.NONE) {
+                    results.put(send.result(), new Use());
+                }
+            }
+            case Act.Await await -> note(await);
+            case Act.Resolve resolve -> escape(resolve.outcome().references());
+            case Act.Save save -> escape(save.state().references());
+            case Act.Put put ->
+                escape(Objects.requireNonNullElse(put.row(), Value.EMPTY).references());
+            case Act.Keep(long name) -> escape(name);
+            case Act.Answer answer -> escape(answer.outcome().references());
+            case Act.MakeObject _,
+                    Act.MakePromise _,
+                    Act.Cancel _,
+                    Act.MakeVat _,
+                    Act.EndVat _,
+                    Act.Release _,
+                    Act.Publish _ -> {}
+        }
+    }
+
+    /** A continuation that waits for all of its promises, however long that takes, sees them only once settled. */
+    private void note(Act.Await await) {
+        if (await.needed() < await.promises().length || await.deadlineMillis() != Act.Await.NEVER) {
+            escape(await.promises());
+            escape(await.message().references());
+            return;
+        }
+        long[] awaited = await.promises().clone();
+        Arrays.sort(awaited);
+        for (long name : awaited) {
+            Use use = results.get(name);
+            if (use != null) {
+                use.isAwaited = true;
+            }
+        }
+        for (long name : await.message().references()) {
+            if (Arrays.binarySearch(awaited, name) < 0) {
+                escape(name);
+            }
+        }
+    }
+
+    private void escape(long... names) {
+        for (long name : names) {
+            Use use = results.get(name);
+            if (use != null) {
+                use.escapes = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.store.Span;
+
+/** A vat's own row. A client's session is a vat whose turns run outside the cluster. */
+final class Vat {
+    final long id;
+    final String name;
+    final String program;
+    final boolean isSession;
+    Span inbox = new Span();
+    Span notices = new Span();
+
+    /** The notices before this index go before the next mail. Later ones wait for it, so they cannot starve it. */
+    long noticesFirst;
+
+    boolean isScheduled;
+    boolean isEnding;
+
+    Vat(long id, String name, String program, boolean isSession) {
+        this.id = id;
+        this.name = name;
+        this.program = program;
+        this.isSession = isSession;
+    }
+
+    void write(Encoder out) {
+        out.name(id).text(name).text(program).flag(isSession);
+        inbox.write(out);
+        notices.write(out);
+        out.number(noticesFirst).flag(isScheduled).flag(isEnding);
+    }
+
+    static Vat read(Decoder in) {
+        Vat vat = new Vat(in.name(), in.text(), in.text(), in.flag());
+        vat.inbox = Span.read(in);
+        vat.notices = Span.read(in);
+        vat.noticesFirst = in.number();
+        vat.isScheduled = in.flag();
+        vat.isEnding = in.flag();
+        return vat;
+    }
+}
