@@ -6,6 +6,7 @@ import dev.vatline.cli.admin.NodesCommand;
 import dev.vatline.cli.admin.OverrideCommand;
 import dev.vatline.cli.admin.StatusCommand;
 import dev.vatline.cli.admin.TokenCommand;
+import dev.vatline.cli.bench.BenchCommand;
 import dev.vatline.cli.cluster.AuthorityCommand;
 import dev.vatline.cli.cluster.ClusterCommand;
 import dev.vatline.cli.cluster.RealLossCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             OverrideCommand.class,
             TokenCommand.class,
             AuthorityCommand.class,
+            BenchCommand.class,
             RealLossCommand.class,
             HelpCommand.class,
         })

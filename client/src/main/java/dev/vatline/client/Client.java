@@ -10,6 +10,7 @@ import dev.vatline.kernel.turn.Trace;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.runtime.host.FrontDesk;
 import dev.vatline.runtime.host.HostDirectory;
 import dev.vatline.runtime.value.Outcomes;
 import java.time.Duration;
@@ -42,7 +43,7 @@ public final class Client implements Directory, AutoCloseable {
     private final Waits waits;
     private final Blocks blocks;
     private final Offers offers;
-    private final Directory directory;
+    private final HostDirectory directory;
 
     private Client(ClientOptions options, Environment environment) {
         session = new Session(options, environment);
@@ -235,6 +236,11 @@ public final class Client implements Directory, AutoCloseable {
      */
     public void release(Object reference) {
         offers.release(reference);
+    }
+
+    /** For tools that deploy programs and administer vats. */
+    public FrontDesk frontDesk() {
+        return directory.frontDesk();
     }
 
     /** The kernel that has this client's session. */

@@ -1,0 +1,167 @@
+package dev.vatline.bench.calls;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.bench.load.Figures;
+import dev.vatline.bench.load.Latencies;
+import dev.vatline.bench.load.Mix;
+import dev.vatline.bench.load.Nodes;
+import dev.vatline.bench.load.OpenLoop;
+import dev.vatline.bench.load.Results;
+import dev.vatline.client.Client;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.LocalCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Durable calls a second: callers on one node increment counters on another, and get each new count back. */
+public final class CallsBench {
+    private static final int MOST_CALLERS = 32;
+    private static final int MOST_SAMPLES_IN_FLIGHT = 16;
+    private static final int COUNTERS_PER_TURN = 1000;
+    private static final int HEAP_MEBIBYTES = 2048;
+    private static final Duration STALL = Duration.ofMinutes(1);
+
+    /** Who makes the calls. */
+    public enum Source {
+        VATS,
+        CLIENT
+    }
+
+    /**
+     * What to run.
+     *
+     * @param inFlight over all callers
+     */
+    public record Settings(
+            int replicas,
+            int kernelsPerNode,
+            int objects,
+            int inFlight,
+            Source source,
+            Duration warmUp,
+            Duration length,
+            long seed) {}
+
+    private record Reading(long nanos, long cpuNanos, long ownCpuNanos, long answered) {}
+
+    private final Settings settings;
+    private final Client client;
+    private final Consumer<String> progress;
+
+    CallsBench(Settings settings, Client client, Consumer<String> progress) {
+        this.settings = settings;
+        this.client = client;
+        this.progress = progress;
+    }
+
+    public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
+        ClusterPlan plan = ClusterPlan.of(Math.max(2, settings.replicas))
+                .regions(List.of("eu"))
+                .replicas(settings.replicas)
+                .kernelsPerNode(settings.kernelsPerNode)
+                .heapMebibytes(HEAP_MEBIBYTES)
+                .javaOptions(javaOptions);
+        progress.accept("starting " + plan.describe());
+        try (LocalCluster cluster = LocalCluster.start(plan);
+                Client client = Client.connect(cluster.clientOptions("eu").onKernel(0))) {
+            Figures figures = new CallsBench(settings, client, progress).measure(() -> Nodes.cpuNanos(cluster));
+            Nodes.checkAtRest(cluster, figures);
+            return figures;
+        }
+    }
+
+    private Figures measure(LongSupplier cpuNanos) {
+        List<Counter> counters = makeCounters();
+        int count = Math.min(settings.inFlight, MOST_CALLERS);
+        List<Integer> numbers = IntStream.range(0, count).boxed().toList();
+        List<Caller> callers = numbers.stream().map(this::makeCaller).toList();
+        counters.stream()
+                .gather(Gatherers.windowFixed(COUNTERS_PER_TURN))
+                .forEach(some -> Results.each(client, callers, caller -> caller.meet(some)));
+        Results.each(client, numbers, number -> callers.get(number).start((settings.inFlight + number) / count));
+
+        progress.accept("warming up for " + settings.warmUp.toSeconds() + " s");
+        OpenLoop.sleepUntil(System.nanoTime() + settings.warmUp.toNanos());
+        progress.accept("measuring for " + settings.length.toSeconds() + " s");
+        Reading first = read(callers, true, cpuNanos);
+        OpenLoop.sleepUntil(first.nanos + settings.length.toNanos());
+        Reading last = read(callers, false, cpuNanos);
+        List<Caller.Progress> finals = Results.poll(
+                () -> Results.each(client, callers, Caller::stop),
+                all -> all.stream().allMatch(caller -> caller.answered() == caller.sent()),
+                STALL);
+
+        Latencies latencies = new Latencies();
+        Results.each(client, callers, Caller::latencies).forEach(buckets -> buckets.forEach(latencies::record));
+        long calls = last.answered - first.answered;
+        Figures figures = new Figures()
+                .put("calls_per_s", calls * 1e9 / (last.nanos - first.nanos))
+                .put("cpu_us_per_call", (last.cpuNanos - first.cpuNanos) / 1e3 / calls)
+                .put("p50_ms", latencies.millisAt(50))
+                .put("p99_ms", latencies.millisAt(99))
+                .put("calls", (double) calls)
+                .put("timed_calls", (double) latencies.count());
+        if (settings.source == Source.CLIENT) {
+            figures.put("client_cpu_us_per_call", (last.ownCpuNanos - first.ownCpuNanos) / 1e3 / calls);
+        }
+        figures.check(calls > 0, "no call was answered");
+        Tally tally = new Tally(settings.objects);
+        numbers.forEach(number -> tally.add(seedOf(number), finals.get(number)));
+        tally.check(Results.each(client, counters, Counter::count), figures);
+        return figures;
+    }
+
+    /** One vat in each kernel of the second node, with the counters dealt out among them. */
+    private List<Counter> makeCounters() {
+        int kernels = settings.kernelsPerNode;
+        List<Counter> vats = IntStream.range(0, kernels)
+                .mapToObj(number -> client.create(
+                        "counters-" + number,
+                        Counter.class,
+                        Blueprint.of(Counter.Saved.class).onKernel(kernels + number)))
+                .toList();
+        return Results.each(
+                client,
+                IntStream.range(0, settings.objects).boxed().toList(),
+                key -> Promise.of(vats.get(key % kernels).sibling()));
+    }
+
+    private Caller makeCaller(int number) {
+        int stride = Math.max(1, settings.inFlight / MOST_SAMPLES_IN_FLIGHT);
+        return switch (settings.source) {
+            case CLIENT -> new ClientCaller(client, seedOf(number), stride);
+            case VATS ->
+                client.await(
+                        client.create(
+                                "caller-" + number,
+                                Caller.class,
+                                Blueprint.of(VatCaller.class, seedOf(number), stride)
+                                        .onKernel(number % settings.kernelsPerNode)),
+                        Results.PATIENCE);
+        };
+    }
+
+    private long seedOf(int caller) {
+        return Mix.of(settings.seed, caller);
+    }
+
+    /** The callers count at some moment while they are asked, so the reading's time is the middle of that. */
+    private Reading read(List<Caller> callers, boolean sampling, LongSupplier cpuNanos) {
+        long before = System.nanoTime();
+        long answered = Results.each(client, callers, caller -> caller.measure(sampling)).stream()
+                .mapToLong(Caller.Progress::answered)
+                .sum();
+        long nanos = before + (System.nanoTime() - before) / 2;
+        long own = ProcessHandle.current()
+                .info()
+                .totalCpuDuration()
+                .orElse(Duration.ZERO)
+                .toNanos();
+        return new Reading(nanos, cpuNanos.getAsLong(), own, answered);
+    }
+}

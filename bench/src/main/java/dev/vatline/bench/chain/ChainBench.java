@@ -1,0 +1,114 @@
+package dev.vatline.bench.chain;
+
+import dev.vatline.bench.load.Figures;
+import dev.vatline.bench.load.Nodes;
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import dev.vatline.platform.inject.Conditions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The time of ten-hop chains against their floor: the one-way delays along the path and back. */
+public final class ChainBench {
+    /** Three regions of three. A smaller cluster has one replica, and its figures say so. */
+    private static final int REPLICATED_NODES = 9;
+
+    /** Where a chain's hops are. The caller is in none of those regions. */
+    public enum Shape {
+        /** Every hop crosses between two regions. */
+        FAR(Plan.HOPS + 1),
+        /** Every hop goes to the next machine of one region. */
+        NEAR(2);
+
+        final int crossings;
+
+        Shape(int crossings) {
+            this.crossings = crossings;
+        }
+    }
+
+    /** What else the cluster is doing. */
+    public enum Load {
+        LIGHT,
+        PEAK
+    }
+
+    /**
+     * What to run.
+     *
+     * @param scale multiplies the peak load
+     * @param chainsPerSecond how many each generator times
+     * @param callByCall whether each call is a request of its own, with a result that the client keeps
+     * @param delayMillis between regions, one way
+     */
+    public record Settings(
+            Shape shape,
+            Load load,
+            double scale,
+            double chainsPerSecond,
+            boolean callByCall,
+            double delayMillis,
+            Duration warmUp,
+            Duration length,
+            long seed) {}
+
+    /** One generator's part in a run. They are numbered from zero. */
+    public record Share(String run, int generator, int generators) {
+        public Share {
+            if (!run.matches("[A-Za-z0-9._-]{1,64}")) {
+                throw new IllegalArgumentException("a run's name has 1 to 64 letters, digits, dots and dashes");
+            }
+            if (generator < 0 || generator >= generators || generators > Board.MOST_GENERATORS) {
+                throw new IllegalArgumentException("there is no generator " + generator + " of " + generators
+                        + ": they are numbered from 0, and a run has at most " + Board.MOST_GENERATORS);
+            }
+        }
+    }
+
+    private record Usage(long nanos, long cpuNanos) {}
+
+    private ChainBench() {}
+
+    /** Starts a cluster on this machine, with the delay and loss injected between its regions. */
+    public static Figures runLocally(
+            Settings settings, int nodes, double lossPercent, List<String> javaOptions, Consumer<String> progress) {
+        ClusterPlan plan = ClusterPlan.of(nodes)
+                .regions(ClusterPlan.USUAL_REGIONS)
+                .replicas(nodes < REPLICATED_NODES ? 1 : 3)
+                .javaOptions(javaOptions)
+                .conditions(
+                        Conditions.NONE.withDelayMillis(settings.delayMillis).withLossPercent(lossPercent));
+        progress.accept("starting " + plan.describe());
+        try (LocalCluster cluster = LocalCluster.start(plan);
+                Client client =
+                        Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
+            List<Usage> usage = new ArrayList<>();
+            Figures figures = new Generator(client, settings, new Share("local", 0, 1), progress)
+                    .run(_ -> usage.add(new Usage(System.nanoTime(), Nodes.cpuNanos(cluster))));
+            double cores = (double) (usage.getLast().cpuNanos - usage.getFirst().cpuNanos)
+                    / (usage.getLast().nanos - usage.getFirst().nanos);
+            long resident = cluster.nodes().stream()
+                    .mapToLong(LocalNode::residentBytes)
+                    .max()
+                    .orElseThrow();
+            return figures.put("cores_per_node", cores / nodes)
+                    .put("largest_rss_bytes", (double) resident)
+                    .put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
+        }
+    }
+
+    /** Plays one generator's part on a running cluster, and returns the figures of all generators together. */
+    public static Figures runOn(ClientOptions cluster, Settings settings, Share share, Consumer<String> progress) {
+        try (Client client = Client.connect(cluster)) {
+            Generator generator = new Generator(client, settings, share, progress);
+            Figures figures = generator.run(_ -> {});
+            generator.cleanUp();
+            return figures;
+        }
+    }
+}

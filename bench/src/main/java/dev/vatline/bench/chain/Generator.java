@@ -1,0 +1,197 @@
+package dev.vatline.bench.chain;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.bench.load.Figures;
+import dev.vatline.bench.load.Latencies;
+import dev.vatline.bench.load.Mix;
+import dev.vatline.bench.load.Results;
+import dev.vatline.client.Client;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * One of a run's load generators. It sets up and audits its share of the stations, and times chains from its own region.
+ * The generators keep in step at a {@link Board}, where each also gets all the others' histograms and checksums.
+ */
+final class Generator {
+    private static final int ACCOUNTS_PER_DESK = 16;
+    private static final Duration MEETING_PATIENCE = Duration.ofMinutes(20);
+    private static final Duration STALL = Duration.ofMinutes(2);
+
+    private final Client client;
+    private final ChainBench.Settings settings;
+    private final ChainBench.Share share;
+    private final Consumer<String> progress;
+    private final Layout layout;
+    private final List<Integer> numbers;
+    private final String terms;
+    private final String boardName;
+    private final Board board;
+    private List<Station> stations = List.of();
+    private List<Desk> desks = List.of();
+
+    Generator(Client client, ChainBench.Settings settings, ChainBench.Share share, Consumer<String> progress) {
+        this.client = client;
+        this.settings = settings;
+        this.share = share;
+        this.progress = progress;
+        layout = new Layout(client.clusterMap(), share.run(), settings.seed());
+        numbers = IntStream.range(0, layout.stations.size())
+                .filter(rank -> rank % share.generators() == share.generator())
+                .mapToObj(layout.stations::get)
+                .toList();
+        terms = settings + ", " + share.generators() + " generators, " + layout.stations.size() + " vats";
+        boardName = "bench/" + share.run() + "/board";
+        board = client.getOrCreate(boardName, Board.class, Blueprint.of(Board.Saved.class, share.generators(), terms));
+    }
+
+    /** @param measuring hears true and false as the measured time starts and ends */
+    Figures run(Consumer<Boolean> measuring) {
+        meet("joined");
+        setUp();
+        Stopwatch stopwatch = new Stopwatch(client, layout, settings, share.generator(), progress);
+        meet("linked");
+        if (settings.load() == ChainBench.Load.PEAK) {
+            startDesks();
+        }
+        progress.accept("warming up for " + settings.warmUp().toSeconds() + " s");
+        stopwatch.run(settings.warmUp(), false);
+
+        progress.accept("measuring for " + settings.length().toSeconds() + " s");
+        measuring.accept(true);
+        var first = sample();
+        stopwatch.run(settings.length(), true);
+        var last = sample();
+        measuring.accept(false);
+        Ledger own = stopwatch.finish();
+
+        progress.accept("draining and checking");
+        Ledger ledger = own.plus(drain());
+        List<Board.Report> reports = meet(
+                "report",
+                new Board.Report(
+                        ledger,
+                        last.join().callsPerSecondSince(first.join()),
+                        last.join().ledger.held(),
+                        List.of(stopwatch.chains.encode(), stopwatch.laterCalls.encode())));
+        return merge(reports);
+    }
+
+    /** Ends this generator's vats. The last meeting keeps the board until everyone has read it. */
+    void cleanUp() {
+        Results.each(client, numbers, number -> client.end(layout.plan.nameOf(number)));
+        meet("cleaned");
+        if (share.generator() == 0) {
+            client.await(client.end(boardName), Results.PATIENCE);
+        }
+    }
+
+    private void setUp() {
+        progress.accept("creating " + numbers.size() + " of " + layout.stations.size() + " vats");
+        Plan plan = layout.plan;
+        stations = Results.each(
+                client,
+                numbers,
+                number -> Promise.of(client.create(
+                        plan.nameOf(number),
+                        Station.class,
+                        Blueprint.of(StationVat.class, plan, number).onKernel(layout.kernelOf(number)))));
+        meet("created");
+        progress.accept("linking them");
+        int accounts = settings.load() == ChainBench.Load.PEAK ? ACCOUNTS_PER_DESK : 0;
+        desks = Results.each(client, IntStream.range(0, numbers.size()).boxed().toList(), index -> {
+            List<Integer> chosen = IntStream.range(0, accounts)
+                    .mapToObj(slot -> layout.account(Mix.of(settings.seed(), ~numbers.get(index), slot)))
+                    .toList();
+            return Promise.of(stations.get(index).open(chosen));
+        });
+    }
+
+    private void startDesks() {
+        double nodesPerDesk = (double) layout.nodes / layout.stations.size();
+        double callsPerSecond = PeakMix.CALLS_PER_NODE_SECOND * nodesPerDesk * settings.scale();
+        int promises = (int) Math.ceil(PeakMix.PROMISES_PER_NODE * nodesPerDesk * settings.scale());
+        Results.each(client, desks, desk -> desk.start(callsPerSecond, promises));
+        meet("started");
+    }
+
+    private record Sample(Ledger ledger, long nanos) {
+        double callsPerSecondSince(Sample earlier) {
+            return (ledger.calls() - earlier.ledger.calls()) * 1e9 / (nanos - earlier.nanos);
+        }
+    }
+
+    /** Reads the desks on another thread, so that the schedule of chains has no gap. */
+    private CompletableFuture<Sample> sample() {
+        long nanos = System.nanoTime();
+        return CompletableFuture.supplyAsync(
+                () -> new Sample(settings.load() == ChainBench.Load.PEAK ? readDesks() : Ledger.EMPTY, nanos),
+                Thread::startVirtualThread);
+    }
+
+    private Ledger drain() {
+        Results.each(client, desks, Desk::stop);
+        meet("stopped");
+        Results.each(client, stations, Station::releaseAll);
+        Ledger sent = Results.poll(this::readDesks, ledger -> ledger.open() == 0 && ledger.held() == 0, STALL);
+        meet("drained");
+        return Results.each(client, stations, Station::ledger).stream().reduce(sent, Ledger::plus);
+    }
+
+    private Ledger readDesks() {
+        return Results.each(client, desks, Desk::ledger).stream().reduce(Ledger.EMPTY, Ledger::plus);
+    }
+
+    private Figures merge(List<Board.Report> reports) {
+        Latencies chains = new Latencies();
+        Latencies laterCalls = new Latencies();
+        for (Board.Report report : reports) {
+            chains.merge(report.histograms().get(0));
+            laterCalls.merge(report.histograms().get(1));
+        }
+        Ledger total = reports.stream().map(Board.Report::ledger).reduce(Ledger.EMPTY, Ledger::plus);
+        double floorMillis = settings.shape().crossings * settings.delayMillis();
+        Figures figures = new Figures()
+                .put("chains", (double) chains.count())
+                .put("floor_ms", floorMillis)
+                .put("p50_ms", chains.millisAt(50))
+                .put("p99_ms", chains.millisAt(99))
+                .put("worst_ms", chains.millisAt(100))
+                .put("p99_over_floor", chains.millisAt(99) / floorMillis)
+                .put("later_call_ms", laterCalls.millisAt(50))
+                .put("nodes", layout.nodes)
+                .put("replicas", client.clusterMap().kernel(0).replicas().size())
+                .put("vats", layout.stations.size())
+                .put(
+                        "vat_calls_per_s",
+                        reports.stream()
+                                .mapToDouble(Board.Report::callsPerSecond)
+                                .sum())
+                .put("unresolved_promises", (double)
+                        reports.stream().mapToLong(Board.Report::held).sum());
+        if (settings.shape() == ChainBench.Shape.NEAR) {
+            int fewest = IntStream.range(0, layout.regions.size())
+                    .map(layout::nodesIn)
+                    .min()
+                    .orElseThrow();
+            figures.put("machines_on_path", Math.min(Plan.HOPS, fewest));
+        }
+        figures.check(chains.count() > 0, "no chain was timed");
+        figures.checkEqual(0, total.wrong(), "failed or wrong answers");
+        figures.checkEqual(0, total.open() + total.held(), "calls with no answer");
+        figures.check(total.checksum() == 0, "a call was lost, ran twice or ran in the wrong vat");
+        return figures;
+    }
+
+    private void meet(String meeting) {
+        meet(meeting, Board.Report.NOTHING);
+    }
+
+    private List<Board.Report> meet(String meeting, Board.Report report) {
+        return client.await(board.meet(meeting, share.generator(), terms, report), MEETING_PATIENCE);
+    }
+}

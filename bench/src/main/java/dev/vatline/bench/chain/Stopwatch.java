@@ -1,0 +1,124 @@
+package dev.vatline.bench.chain;
+
+import dev.vatline.api.Promise;
+import dev.vatline.bench.load.Latencies;
+import dev.vatline.bench.load.Mix;
+import dev.vatline.bench.load.OpenLoop;
+import dev.vatline.bench.load.Results;
+import dev.vatline.client.Client;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Sends one client's chains on a fixed schedule, times them and checks where each ended. */
+final class Stopwatch {
+    private static final int FIRST_STATIONS = 256;
+    private static final Duration CHAIN_PATIENCE = Duration.ofMinutes(2);
+    private static final int FAILURES_SHOWN = 5;
+
+    final Latencies chains = new Latencies();
+    final Latencies laterCalls = new Latencies();
+
+    private final Client client;
+    private final Plan plan;
+    private final ChainBench.Settings settings;
+    private final Consumer<String> progress;
+    private final IntUnaryOperator regionAfter;
+    private final List<Integer> firstNumbers;
+    private final List<Station> firstStations;
+    private final long seed;
+    private final AtomicLong open = new AtomicLong();
+    private final AtomicLong wrong = new AtomicLong();
+    private long sent;
+    private long checksum;
+
+    Stopwatch(Client client, Layout layout, ChainBench.Settings settings, int generator, Consumer<String> progress) {
+        this.client = client;
+        this.plan = layout.plan;
+        this.settings = settings;
+        this.progress = progress;
+        seed = Mix.of(settings.seed(), -1, generator);
+        int home = layout.regions.indexOf(
+                client.clusterMap().kernel(client.kernel()).region());
+        int first = (home + 1) % plan.regions();
+        int second = (home + 2) % plan.regions();
+        regionAfter = switch (settings.shape()) {
+            case FAR -> step -> step % 2 == 0 ? second : first;
+            case NEAR -> _ -> first;
+        };
+        firstNumbers = IntStream.range(0, FIRST_STATIONS)
+                .mapToObj(draw -> layout.accountIn(first, Mix.of(seed, draw)))
+                .toList();
+        firstStations = Results.each(
+                client, firstNumbers, number -> Promise.of(client.lookup(plan.nameOf(number), Station.class)));
+    }
+
+    /** Returns when the last chain has started. */
+    void run(Duration length, boolean timed) {
+        long count = (long) (settings.chainsPerSecond() * length.toMillis() / 1000);
+        OpenLoop.run(
+                settings.chainsPerSecond(), count, () -> false, (_, scheduledNanos) -> start(scheduledNanos, timed));
+    }
+
+    /** Every chain ends or times out, so this does not wait for ever. */
+    Ledger finish() {
+        Results.poll(open::get, count -> count == 0, CHAIN_PATIENCE.multipliedBy(3));
+        return new Ledger(checksum, 0, 0, 0, wrong.get() + open.get());
+    }
+
+    private void start(long scheduledNanos, boolean timed) {
+        long id = Mix.of(seed, ~sent++);
+        int slot = Mix.below(FIRST_STATIONS, id);
+        List<Chain> made = new ArrayList<>(1);
+        Supplier<Station> calls = () -> {
+            made.add(Chain.send(plan, id, firstStations.get(slot), firstNumbers.get(slot), regionAfter));
+            return made.getFirst().end();
+        };
+        Station end = settings.callByCall() ? calls.get() : client.together(calls);
+        int expected = made.getFirst().endStation();
+        checksum += made.getFirst().checksum();
+        open.incrementAndGet();
+        var _ = inTime(client.future(end))
+                .thenCompose(station -> callAgain(station, expected, scheduledNanos, timed))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        fail(failure, timed);
+                    }
+                    open.decrementAndGet();
+                });
+    }
+
+    /** The later call asks the returned reference who it is, and only the right answer makes the chain count. */
+    private CompletableFuture<Void> callAgain(Station end, int expected, long scheduledNanos, boolean timed) {
+        long endedNanos = System.nanoTime();
+        return inTime(client.future(end.number())).thenAccept(number -> {
+            if (number != expected) {
+                throw new IllegalStateException("it ended at station " + number + ", not " + expected);
+            }
+            if (timed) {
+                laterCalls.record(System.nanoTime() - endedNanos);
+                chains.record(endedNanos - scheduledNanos);
+            }
+        });
+    }
+
+    private void fail(Throwable failure, boolean timed) {
+        if (timed) {
+            chains.recordFailure();
+        }
+        if (wrong.incrementAndGet() <= FAILURES_SHOWN) {
+            progress.accept("a chain failed: " + failure.getMessage());
+        }
+    }
+
+    private static <T> CompletableFuture<T> inTime(CompletableFuture<T> future) {
+        return future.orTimeout(CHAIN_PATIENCE.toSeconds(), TimeUnit.SECONDS);
+    }
+}

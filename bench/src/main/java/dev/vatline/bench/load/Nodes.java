@@ -1,0 +1,48 @@
+package dev.vatline.bench.load;
+
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import dev.vatline.kernel.Census;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+
+/** What the benchmarks read from a local cluster's processes. */
+public final class Nodes {
+    private static final Duration RETIREMENT_STALL = Duration.ofSeconds(20);
+
+    private Nodes() {}
+
+    /** Of all nodes, followers included. */
+    public static long cpuNanos(LocalCluster cluster) {
+        return cluster.nodes().stream()
+                .mapToLong(node -> node.cpuTime().toNanos())
+                .sum();
+    }
+
+    /** Waits for the promise tables to empty, and returns how many entries stay. */
+    public static long checkAtRest(LocalCluster cluster, Figures figures) {
+        cluster.awaitServing(Results.PATIENCE);
+        long entries = Results.poll(
+                () -> cluster.censuses().stream()
+                        .mapToLong(Census::promiseEntries)
+                        .sum(),
+                count -> count == 0,
+                RETIREMENT_STALL);
+        figures.checkEqual(0, entries, "entries in the promise tables at rest");
+        figures.checkEqual(
+                0, cluster.censuses().stream().mapToLong(Census::anomalies).sum(), "frames that named nothing");
+        return entries;
+    }
+
+    public static long diskBytes(LocalNode node) {
+        try (Stream<Path> files = Files.walk(node.dataFolder())) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.vatline.bench.promises;
+
+import dev.vatline.bench.load.Nodes;
+import dev.vatline.cluster.LocalNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What a node takes up. Its heap has a fixed size and is touched from the start, so any growth in its resident memory is
+ * off the heap.
+ *
+ * @param heapBytes live objects, after a full collection
+ */
+record Footprint(long heapBytes, long residentBytes, long diskBytes) {
+    static List<String> javaOptions(int heapMebibytes) {
+        return List.of("-Xms" + heapMebibytes + "m", "-XX:+AlwaysPreTouch");
+    }
+
+    static Footprint of(LocalNode node) {
+        return new Footprint(liveHeapBytes(node.process().orElseThrow()), node.residentBytes(), Nodes.diskBytes(node));
+    }
+
+    /** The last line of a class histogram is "Total INSTANCES BYTES". */
+    private static long liveHeapBytes(ProcessHandle process) {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        try (var output = new ProcessBuilder(jcmd, Long.toString(process.pid()), "GC.class_histogram")
+                .redirectErrorStream(true)
+                .start()
+                .inputReader()) {
+            String last = output.lines().reduce("", (earlier, line) -> line.isBlank() ? earlier : line);
+            if (!last.startsWith("Total")) {
+                throw new IllegalStateException("jcmd could not measure the node's heap: " + last);
+            }
+            return Long.parseLong(last.substring(last.lastIndexOf(' ') + 1));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+}

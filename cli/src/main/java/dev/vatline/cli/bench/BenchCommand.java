@@ -1,0 +1,10 @@
+package dev.vatline.cli.bench;
+
+import picocli.CommandLine.Command;
+
+/** {@code vatline bench}. */
+@Command(
+        name = "bench",
+        description = "Measure real nodes, with TLS and syncs on, and check every answer.",
+        subcommands = {ChainCommand.class, CallsCommand.class, PromisesCommand.class, OverloadCommand.class})
+public final class BenchCommand {}

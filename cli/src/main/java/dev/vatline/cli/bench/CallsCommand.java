@@ -1,0 +1,50 @@
+package dev.vatline.cli.bench;
+
+import dev.vatline.bench.calls.CallsBench;
+import dev.vatline.bench.load.Figures;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "calls", description = "Count durable calls a second between vats on two nodes.")
+final class CallsCommand extends Benchmark {
+    @Option(names = "--replicas", paramLabel = "1|3", description = "Three replicas take a third node.")
+    private int replicas = 1;
+
+    @Option(names = "--objects", paramLabel = "N", description = "Counters, chosen by Zipf's law.")
+    private int objects = 1000;
+
+    @Option(names = "--in-flight", paramLabel = "N", description = "Calls that await an answer at any time.")
+    private int inFlight = 4096;
+
+    @Option(names = "--kernels", paramLabel = "N", description = "For each node. By default half the cores, up to 8.")
+    private int kernels = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+
+    @Option(names = "--from", paramLabel = "vats|client", description = "Who makes the calls.")
+    private CallsBench.Source source = CallsBench.Source.VATS;
+
+    @Option(names = "--seconds", paramLabel = "N", description = "How long to measure.")
+    private int seconds = 10;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "How long to run before measuring.")
+    private int warmUpSeconds = 15;
+
+    @Override
+    Figures measure() {
+        require(replicas == 1 || replicas == 3, "--replicas must be 1 or 3, not " + replicas);
+        requireWithin("--objects", objects, 1, 1_000_000);
+        requireWithin("--in-flight", inFlight, 1, 500_000);
+        requireWithin("--seconds", seconds, 1, 86_400);
+        requireWithin("--warm-up", warmUpSeconds, 0, 3600);
+        var settings = new CallsBench.Settings(
+                replicas,
+                kernels,
+                objects,
+                inFlight,
+                source,
+                Duration.ofSeconds(warmUpSeconds),
+                Duration.ofSeconds(seconds),
+                seed);
+        return CallsBench.run(settings, javaOptions, this::tell);
+    }
+}
