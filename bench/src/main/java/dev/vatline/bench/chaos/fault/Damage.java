@@ -1,0 +1,83 @@
+package dev.vatline.bench.chaos.fault;
+
+import dev.vatline.cluster.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Spoils one file of a stopped node, as a failing disk does: a flipped bit, a block of rubbish or zeros, a lost tail. */
+final class Damage {
+    private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
+    private static final int BLOCK_BYTES = 4096;
+
+    /** Which files to choose from. If there are none yet, any file will do. */
+    enum Target {
+        LOG("/log-"),
+        CHECKPOINT("/checkpoint-"),
+        ANY("");
+
+        private final String inPath;
+
+        Target(String inPath) {
+            this.inPath = inPath;
+        }
+    }
+
+    private Damage() {}
+
+    static void inflict(Path dataFolder, Target target, RandomGenerator random) {
+        try {
+            List<Path> all = Folders.walk(dataFolder).stream()
+                    .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                    .toList();
+            List<Path> wanted = all.stream()
+                    .filter(path -> dataFolder.relativize(path).toString().contains(target.inPath))
+                    .toList();
+            List<Path> files = wanted.isEmpty() ? all : wanted;
+            Path file = files.get(random.nextInt(files.size()));
+            byte[] bytes = Files.readAllBytes(file);
+            int offset = random.nextInt(usedBytes(bytes));
+            int blockEnd = Math.min(bytes.length, offset + BLOCK_BYTES);
+            String how =
+                    switch (random.nextInt(4)) {
+                        case 0 -> {
+                            bytes[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                            yield "Flipped a bit";
+                        }
+                        case 1 -> {
+                            byte[] rubbish = new byte[blockEnd - offset];
+                            random.nextBytes(rubbish);
+                            System.arraycopy(rubbish, 0, bytes, offset, rubbish.length);
+                            yield "Wrote rubbish";
+                        }
+                        case 2 -> {
+                            Arrays.fill(bytes, offset, blockEnd, (byte) 0);
+                            yield "Wrote zeros";
+                        }
+                        default -> {
+                            bytes = Arrays.copyOf(bytes, offset);
+                            yield "Cut the file off";
+                        }
+                    };
+            Files.write(file, bytes);
+            LOG.info("{} at byte {} of {}", how, offset, dataFolder.relativize(file));
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot damage a file in " + dataFolder + ": " + failure, failure);
+        }
+    }
+
+    /** A file may be made longer than its contents, and damage out there would test nothing. */
+    private static int usedBytes(byte[] bytes) {
+        int used = bytes.length;
+        while (used > 1 && bytes[used - 1] == 0) {
+            used--;
+        }
+        return used;
+    }
+}
