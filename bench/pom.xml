@@ -24,6 +24,10 @@
       <artifactId>vatline-simulator</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.vatline</groupId>
+      <artifactId>vatline-oracle</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -8,6 +8,7 @@ import dev.vatline.cli.admin.StatusCommand;
 import dev.vatline.cli.admin.TokenCommand;
 import dev.vatline.cli.bench.BenchCommand;
 import dev.vatline.cli.cluster.AuthorityCommand;
+import dev.vatline.cli.cluster.ChaosCommand;
 import dev.vatline.cli.cluster.ClusterCommand;
 import dev.vatline.cli.cluster.RealLossCommand;
 import java.util.Objects;
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             NodesCommand.class,
             OverrideCommand.class,
             TokenCommand.class,
+            ChaosCommand.class,
             AuthorityCommand.class,
             BenchCommand.class,
             RealLossCommand.class,

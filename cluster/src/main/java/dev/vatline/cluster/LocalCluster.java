@@ -222,6 +222,15 @@ public final class LocalCluster implements AutoCloseable {
         return health().censuses();
     }
 
+    /** The node that is running this kernel now. Throws if none is. */
+    public LocalNode leaderOf(int kernel) {
+        Health.Lead lead = health().lead(kernel);
+        if (lead == null) {
+            throw new IllegalStateException("kernel " + kernel + " has no leader");
+        }
+        return nodes.get(lead.node());
+    }
+
     /** When a temporary cluster is closed, its logs and data stay. */
     public synchronized void keepFiles() {
         keepFiles = true;

@@ -52,7 +52,8 @@ public final class Chaos {
     /** The whole history is written to {@code historyOut}, one event a line. */
     public Chaos(Settings settings, Consumer<String> progress, Writer historyOut) {
         this.settings = settings;
-        this.progress = line -> progress.accept("%6.1f s  %s".formatted(elapsed().toMillis() / 1e3, line));
+        this.progress =
+                line -> progress.accept("%6.1f s  %s".formatted(elapsed().toMillis() / 1e3, line));
         this.historyOut = historyOut;
         this.random = new SplittableRandom(settings.seed);
     }
@@ -93,7 +94,9 @@ public final class Chaos {
             begin(workload);
             while (elapsed().compareTo(settings.length) < 0) {
                 long fromNanos = System.nanoTime();
-                Thread.sleep(Math.min(WATCH_PERIOD.toMillis(), settings.length.minus(elapsed()).abs().toMillis()));
+                Thread.sleep(Math.min(
+                        WATCH_PERIOD.toMillis(),
+                        settings.length.minus(elapsed()).abs().toMillis()));
                 progress.accept("worst chain %.0f ms over its floor"
                         .formatted(workload.times().worstOverFloorMillis(fromNanos, System.nanoTime())));
             }

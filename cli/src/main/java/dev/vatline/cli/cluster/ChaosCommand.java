@@ -77,7 +77,10 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         List<FaultKind> kinds = faults == null
                 ? List.of(FaultKind.values())
-                : Arrays.stream(faults.split(",", -1)).map(FaultKind::parse).distinct().toList();
+                : Arrays.stream(faults.split(",", -1))
+                        .map(FaultKind::parse)
+                        .distinct()
+                        .toList();
         long chosenSeed = seed == null ? ThreadLocalRandom.current().nextInt(1_000_000) : seed;
         var settings = new Chaos.Settings(chosenSeed, Duration.ofSeconds(seconds), jobsPerSecond, delayMillis);
         System.err.println("seed " + chosenSeed);
@@ -85,7 +88,8 @@ public final class ChaosCommand implements Callable<Integer> {
             var chaos = new Chaos(settings, System.err::println, history);
             ChaosReport report = running
                     ? chaos.onRunningCluster(cluster.clientOptions())
-                    : chaos.onLocalCluster(ClusterPlan.of(nodes == null ? USUAL_NODES : nodes).spread(spread), kinds);
+                    : chaos.onLocalCluster(
+                            ClusterPlan.of(nodes == null ? USUAL_NODES : nodes).spread(spread), kinds);
             print(report);
             return report.violations() == 0 ? 0 : 1;
         }

@@ -44,27 +44,26 @@ final class Damage {
             byte[] bytes = Files.readAllBytes(file);
             int offset = random.nextInt(usedBytes(bytes));
             int blockEnd = Math.min(bytes.length, offset + BLOCK_BYTES);
-            String how =
-                    switch (random.nextInt(4)) {
-                        case 0 -> {
-                            bytes[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-                            yield "Flipped a bit";
-                        }
-                        case 1 -> {
-                            byte[] rubbish = new byte[blockEnd - offset];
-                            random.nextBytes(rubbish);
-                            System.arraycopy(rubbish, 0, bytes, offset, rubbish.length);
-                            yield "Wrote rubbish";
-                        }
-                        case 2 -> {
-                            Arrays.fill(bytes, offset, blockEnd, (byte) 0);
-                            yield "Wrote zeros";
-                        }
-                        default -> {
-                            bytes = Arrays.copyOf(bytes, offset);
-                            yield "Cut the file off";
-                        }
-                    };
+            String how = switch (random.nextInt(4)) {
+                case 0 -> {
+                    bytes[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                    yield "Flipped a bit";
+                }
+                case 1 -> {
+                    byte[] rubbish = new byte[blockEnd - offset];
+                    random.nextBytes(rubbish);
+                    System.arraycopy(rubbish, 0, bytes, offset, rubbish.length);
+                    yield "Wrote rubbish";
+                }
+                case 2 -> {
+                    Arrays.fill(bytes, offset, blockEnd, (byte) 0);
+                    yield "Wrote zeros";
+                }
+                default -> {
+                    bytes = Arrays.copyOf(bytes, offset);
+                    yield "Cut the file off";
+                }
+            };
             Files.write(file, bytes);
             LOG.info("{} at byte {} of {}", how, offset, dataFolder.relativize(file));
         } catch (IOException failure) {

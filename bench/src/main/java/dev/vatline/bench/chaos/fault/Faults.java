@@ -38,7 +38,8 @@ public final class Faults {
             round.addAll(shuffled);
         }
         FaultKind kind = round.remove();
-        List<Fault> forms = forms(kind, cluster.nodes().get(random.nextInt(cluster.nodes().size())));
+        List<Fault> forms =
+                forms(kind, cluster.nodes().get(random.nextInt(cluster.nodes().size())));
         return forms.get((turns.merge(kind, 1, Integer::sum) - 1) % forms.size());
     }
 

@@ -36,7 +36,8 @@ record Network(String vatPrefix, List<Branch> branches) {
 
     static Network over(ClusterMap map, String vatPrefix, RandomGenerator random) {
         int count = map.kernels().size() * BANKS_PER_KERNEL;
-        List<Integer> numbers = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+        List<Integer> numbers =
+                new ArrayList<>(IntStream.range(0, count).boxed().toList());
         List<Branch> branches = new ArrayList<>();
         for (int number = 0; number < count; number++) {
             ClusterMap.Seat seat = map.kernel(number / BANKS_PER_KERNEL);

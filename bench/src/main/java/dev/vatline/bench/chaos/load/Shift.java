@@ -28,7 +28,8 @@ final class Shift implements AutoCloseable {
     Shift(String name, ClientOptions options, Network network, ChainTimes times, SplittableRandom random) {
         this.random = random;
         diary = new Diary(name);
-        thread = new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name(name).daemon().factory()) {
+        thread = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name(name).daemon().factory()) {
             @Override
             protected void afterExecute(Runnable task, Throwable ignored) {
                 if (task instanceof Future<?> done && done.state() == Future.State.FAILED) {

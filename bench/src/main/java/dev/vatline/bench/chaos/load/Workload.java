@@ -54,7 +54,7 @@ public final class Workload implements AutoCloseable {
         }
     }
 
-    /** A job is about seven calls. */
+    /** A job is about eight calls. */
     public void start(double jobsPerSecond) {
         shifts.forEach(shift -> shift.start(jobsPerSecond / shifts.size()));
     }
