@@ -19,5 +19,9 @@
       <groupId>dev.vatline</groupId>
       <artifactId>vatline-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.vatline</groupId>
+      <artifactId>vatline-oracle</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -11,6 +11,7 @@ import dev.vatline.cli.cluster.AuthorityCommand;
 import dev.vatline.cli.cluster.ChaosCommand;
 import dev.vatline.cli.cluster.ClusterCommand;
 import dev.vatline.cli.cluster.RealLossCommand;
+import dev.vatline.cli.sim.SimCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -39,6 +40,7 @@ import picocli.CommandLine.ScopeType;
             AuthorityCommand.class,
             BenchCommand.class,
             RealLossCommand.class,
+            SimCommand.class,
             HelpCommand.class,
         })
 public final class Main {

@@ -157,7 +157,8 @@ final class ClientProcess extends ActingVoice {
     }
 
     private void wakeAll() {
-        while (troupe.wakeOne()) {
+        for (var turn = troupe.nextDue(); turn.isPresent(); turn = troupe.nextDue()) {
+            turn.get().run();
             endTurn();
         }
     }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -56,8 +57,8 @@ public final class Troupe {
         return Actor.run(member, message);
     }
 
-    /** Runs the turn of the oldest wait that is due, and returns false if none is. */
-    public boolean wakeOne() {
+    /** Takes the turn of the oldest wait that is due, for the caller to run. */
+    public Optional<Runnable> nextDue() {
         for (Map.Entry<Long, Wait> entry : waits.entrySet()) {
             Wait wait = entry.getValue();
             long settled = wait.promises.stream()
@@ -65,11 +66,10 @@ public final class Troupe {
                     .count();
             if (settled >= wait.needed || wait.deadlineMillis <= client.timeMillis()) {
                 waits.remove(entry.getKey());
-                deliver(wait.member.self, wait.message);
-                return true;
+                return Optional.of(() -> deliver(wait.member.self, wait.message));
             }
         }
-        return false;
+        return Optional.empty();
     }
 
     public long nextDeadlineMillis() {

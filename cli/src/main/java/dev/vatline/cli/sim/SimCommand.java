@@ -1,0 +1,102 @@
+package dev.vatline.cli.sim;
+
+import dev.vatline.cli.Json;
+import dev.vatline.oracle.Story;
+import dev.vatline.simulator.random.RandomRun;
+import dev.vatline.simulator.random.Setting;
+import dev.vatline.simulator.random.Tally;
+import dev.vatline.simulator.random.Verdict;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code vatline sim}. */
+@Command(
+        name = "sim",
+        description = "Runs random programs on simulated clusters under faults, and checks every promise.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class SimCommand implements Callable<Integer> {
+    private static final int MOST_NODES = 1000;
+    private static final int MOST_EXPLAINED = 5;
+
+    private record Summary(long runs, long deliveries, long faults, long violations, List<Long> failedSeeds) {}
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--runs", paramLabel = "N", description = "How many seeds to run.")
+    private int runs = 100;
+
+    @Option(names = "--seed", paramLabel = "S", description = "The first seed. A seed reproduces its run exactly.")
+    private long seed = 1;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "Nodes in each cluster. Otherwise the seed picks 2 to 9.")
+    private @Nullable Integer nodes;
+
+    @Option(names = "--threads", paramLabel = "N", description = "How many runs go on at once.")
+    private int threads = Runtime.getRuntime().availableProcessors();
+
+    @Option(names = "--shrink", description = "Explain a failure by the smallest run that fails in the same way.")
+    private boolean shrink;
+
+    @Option(names = "--story", description = "With --runs 1, print all that the programs did and saw.")
+    private boolean story;
+
+    @Option(names = "--json", description = "End with the summary as one line of JSON.")
+    private boolean json;
+
+    @Override
+    public Integer call() {
+        require(runs >= 1, "--runs must be at least 1");
+        require(threads >= 1 && threads <= 1024, "--threads must be from 1 to 1024");
+        require(nodes == null || (nodes >= 1 && nodes <= MOST_NODES), "--nodes must be from 1 to " + MOST_NODES);
+        require(!story || runs == 1, "--story needs --runs 1");
+        PrintWriter out = spec.commandLine().getOut();
+        OptionalInt size = nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes);
+        Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(Setting.of(each, size)), this::showProgress);
+        if (story) {
+            Verdict verdict = RandomRun.of(Setting.of(seed, size));
+            out.print(Story.tell((shrink && verdict.failed() ? verdict.shrunk() : verdict).history()));
+        }
+        for (Verdict example : tally.examples().stream().limit(MOST_EXPLAINED).toList()) {
+            out.printf(
+                    "Seed %d fails. To run it again: vatline sim --runs 1 --seed %1$d%s%n%s%n",
+                    example.setting().seed(),
+                    nodes == null ? "" : " --nodes " + nodes,
+                    shrink ? example.shrunk() : example);
+        }
+        out.println(
+                json
+                        ? Json.line(new Summary(
+                                tally.runs(),
+                                tally.deliveries(),
+                                tally.faults(),
+                                tally.failures(),
+                                tally.failedSeeds()))
+                        : tally);
+        out.flush();
+        return tally.failures() == 0 ? 0 : 1;
+    }
+
+    private void showProgress(Tally tally) {
+        if (tally.runs() % 1000 == 0 && tally.runs() < runs) {
+            spec.commandLine().getErr().println(tally);
+        }
+    }
+
+    private void require(boolean holds, String message) {
+        if (!holds) {
+            throw new ParameterException(spec.commandLine(), message);
+        }
+    }
+}

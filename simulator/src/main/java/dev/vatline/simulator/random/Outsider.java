@@ -1,0 +1,162 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.oracle.Event;
+import dev.vatline.oracle.Ref;
+import dev.vatline.oracle.Result;
+import dev.vatline.oracle.Step;
+import dev.vatline.oracle.program.Actor;
+import dev.vatline.oracle.program.Troupe;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.random.Performer.Parcel;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Random programs in the real client library. */
+final class Outsider extends ApiVoice {
+    private static final Result NOTHING = new Result.Data("");
+
+    final Client client;
+    final Troupe troupe = new Troupe(this, this::export);
+    private final SimulatedClient process;
+    private final boolean sendsTogether;
+    private final Performer acquaintance;
+    private final List<Event> events = new ArrayList<>();
+    private final List<Ref> newResults = new ArrayList<>();
+    private final Set<Ref> watched = new HashSet<>();
+
+    /**
+     * @param sendsTogether whether each turn is one request that keeps only the results that it needs
+     * @param acquaintance an object in a vat that lasts the whole run
+     */
+    Outsider(Recorder recorder, SimulatedClient process, boolean sendsTogether, Performer acquaintance) {
+        super(recorder);
+        this.process = process;
+        this.sendsTogether = sendsTogether;
+        this.acquaintance = acquaintance;
+        client = process.client();
+    }
+
+    /** Starts a client that looks up two vats, and whose program then spreads its own object among them. */
+    static Outsider join(Recorder recorder, SimulatedClient process, boolean sendsTogether, Setting setting) {
+        Client client = process.client();
+        List<Performer> vats = List.of(client.lookup("v0", Performer.class), client.lookup("v1", Performer.class));
+        Outsider outsider = new Outsider(recorder, process, sendsTogether, vats.getFirst());
+        List<Ref> roots = vats.stream().map(client::await).map(outsider::learn).toList();
+        Ref root = outsider.export();
+        outsider.troupe.add(root, Actor.firstState(setting.temperament(), false));
+        outsider.turn(() -> {
+            outsider.note(new Event.Created(root));
+            outsider.tell(root, Actor.start("m" + recorder.fresh(), root, roots, outsider::note));
+            return NOTHING;
+        });
+        return outsider;
+    }
+
+    private Ref export() {
+        Exported object = new Exported();
+        Ref ref = learn(client.export(Performer.class, object));
+        object.self = ref;
+        acquaintance.meet(pack(new Result.Data("", List.of(ref))));
+        return ref;
+    }
+
+    private Result turn(Supplier<Result> program) {
+        List<Result> result = new ArrayList<>();
+        Set<Ref> kept = new HashSet<>();
+        Supplier<List<Performer>> block = () -> {
+            result.add(program.get());
+            kept.addAll(troupe.kept(new HashSet<>(result.getFirst().refs())));
+            return newResults.stream()
+                    .filter(kept::contains)
+                    .map(this::callable)
+                    .toList();
+        };
+        var _ = sendsTogether ? client.together(block) : block.get();
+        recorder.add(new Step(process.toString(), timeMillis(), List.copyOf(events)));
+        for (Event event : events) {
+            if (event instanceof Event.Awaited wait) {
+                watch(wait);
+            }
+        }
+        events.clear();
+        newResults.clear();
+        return result.getFirst();
+    }
+
+    private void watch(Event.Awaited wait) {
+        if (wait.deadlineMillis() != Event.Awaited.NEVER) {
+            ringAt(wait.deadlineMillis());
+        }
+        for (Ref promise : wait.promises()) {
+            if (watched.add(promise)) {
+                var _ = client.future(callable(promise))
+                        .whenComplete((_, _) -> process.loop().execute(this::wakeAll));
+            }
+        }
+        process.loop().execute(this::wakeAll);
+    }
+
+    private void ringAt(long deadlineMillis) {
+        process.loop().schedule(Math.max(0, deadlineMillis - timeMillis()) * 1_000_000, this::wakeAll);
+    }
+
+    private void wakeAll() {
+        for (var due = troupe.nextDue(); due.isPresent(); due = troupe.nextDue()) {
+            Runnable program = due.get();
+            turn(() -> {
+                program.run();
+                return NOTHING;
+            });
+        }
+    }
+
+    @Override
+    public Ref call(Ref target, Result.Data message) {
+        newResults.add(super.call(target, message));
+        return newResults.getLast();
+    }
+
+    @Override
+    Deferred<Parcel> newPromise() {
+        return client.newPromise();
+    }
+
+    @Override
+    public long timeMillis() {
+        return process.loop().wallMillis();
+    }
+
+    @Override
+    public void note(Event event) {
+        events.add(event);
+    }
+
+    private final class Exported implements Performer {
+        @Nullable
+        Ref self;
+
+        @Override
+        public Promise<Parcel> perform(Parcel message) {
+            wakeAll();
+            return promiseOf(turn(() -> troupe.deliver(Objects.requireNonNull(self), unpack(message))));
+        }
+
+        @Override
+        public void hear(Parcel message) {
+            var _ = perform(message);
+        }
+
+        @Override
+        public void meet(Parcel references) {
+            unpack(references);
+        }
+    }
+}

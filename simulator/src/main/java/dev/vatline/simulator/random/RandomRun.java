@@ -1,0 +1,156 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.oracle.Event;
+import dev.vatline.oracle.Oracle;
+import dev.vatline.oracle.Ref;
+import dev.vatline.oracle.Step;
+import dev.vatline.oracle.Story;
+import dev.vatline.oracle.Violation;
+import dev.vatline.oracle.program.Actor;
+import dev.vatline.simulator.FaultSchedule;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.World;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** Random programs on a whole simulated cluster, under faults. Then everything heals, and the oracle judges. */
+public final class RandomRun {
+    /** Longer than any timer of a program, even one that was set while a clock was wrong. */
+    private static final Duration LONGEST_TIMER = Duration.ofSeconds(70);
+
+    private static final int MOST_ROUNDS = 60;
+
+    private final Setting setting;
+    private final Recorder recorder = new Recorder();
+    private final List<Outsider> outsiders = new ArrayList<>();
+    private List<Step> history = List.of();
+    private long faults;
+
+    private RandomRun(Setting setting) {
+        this.setting = setting;
+    }
+
+    public static Verdict of(Setting setting) {
+        RandomRun run = new RandomRun(setting);
+        String failure;
+        try {
+            List<Violation> violations = run.play();
+            failure = violations.isEmpty() ? null : Story.explain(violations.getFirst(), run.history);
+        } catch (RuntimeException | AssertionError error) {
+            StringWriter trace = new StringWriter();
+            error.printStackTrace(new PrintWriter(trace));
+            failure = trace.toString();
+        }
+        long deliveries = run.history.stream()
+                .flatMap(step -> step.events().stream())
+                .filter(Event.Delivered.class::isInstance)
+                .count();
+        return new Verdict(setting, deliveries, run.faults, failure, run.history);
+    }
+
+    private List<Violation> play() {
+        World world = setting.plan()
+                .wrapKernels((id, rows, programs, settings) -> {
+                    Rows digested = new DigestedRows(id, rows);
+                    return Kernel.open(id, digested, recorder.watch(programs, digested), settings);
+                })
+                .start();
+        SplittableRandom dice = world.random();
+        Outsider director = setUp(world, dice);
+
+        long spanMillis = setting.temperament().spanMillis();
+        FaultSchedule schedule = world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(30, 400)));
+        world.run(Duration.ofMillis(dice.nextLong(spanMillis + 200)));
+        int doomed = dice.nextInt(setting.vats());
+        if (!isSturdy(doomed)) {
+            recorder.add(new Step("director", 0, new Event.Ended("v" + doomed)));
+            var _ = director.client.end("v" + doomed);
+        }
+        world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
+        faults = schedule.count();
+        world.heal();
+
+        comeToRest(world);
+        history = recorder.history(world.kernelIds().stream().map(world::rows).toList());
+        List<Violation> violations = Oracle.check(history);
+        if (violations.isEmpty()) {
+            outsiders.forEach(outsider -> outsider.client.close());
+            world.assertTablesEmpty();
+        }
+        return violations;
+    }
+
+    /** Makes the vats and the clients, and starts their programs. */
+    private Outsider setUp(World world, SplittableRandom dice) {
+        SimulatedClient process = world.clientProcess("director", "east");
+        Client client = process.client();
+        List<Performer> made = new ArrayList<>();
+        for (int vat = 0; vat < setting.vats(); vat++) {
+            String state =
+                    Actor.firstState(setting.temperament(), isSturdy(vat)).text();
+            int kernels = world.kernelIds().size();
+            int kernel = kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
+            made.add(client.create(
+                    "v" + vat,
+                    Performer.class,
+                    Blueprint.of(Player.class, state).onKernel(kernel)));
+        }
+        List<Performer> vats = made.stream().map(client::await).toList();
+        Outsider director = new Outsider(recorder, process, false, vats.getFirst());
+        outsiders.add(director);
+        List<Ref> roots = new ArrayList<>();
+        for (Performer vat : vats) {
+            roots.add(director.learn(vat));
+            recorder.add(new Step("v" + (roots.size() - 1), 0, new Event.Created(roots.getLast())));
+        }
+        for (int i = 0; i < setting.clients(); i++) {
+            String region = setting.regionNames().get(dice.nextInt(setting.regions()));
+            outsiders.add(Outsider.join(recorder, world.clientProcess("c" + i, region), dice.nextBoolean(), setting));
+        }
+        List<Event> starts = new ArrayList<>();
+        for (Ref root : roots) {
+            director.tell(root, Actor.start("m" + recorder.fresh(), root, roots, starts::add));
+        }
+        recorder.add(new Step("director", 0, starts));
+        return director;
+    }
+
+    private boolean isSturdy(int vat) {
+        return vat % 2 == 0 || setting.seed() % 3 != 0;
+    }
+
+    /** A failure that nobody observed keeps its message, and so may keep a resolver that someone is waiting for. */
+    private void comeToRest(World world) {
+        AdminClient operator = world.operator("east");
+        for (int round = 0; round < MOST_ROUNDS; round++) {
+            world.settle();
+            Census census = world.census();
+            if (census.failures() > 0) {
+                List<CompletableFuture<?>> dismissals = new ArrayList<>();
+                for (int kernel : world.kernelIds()) {
+                    for (Unobserved failure : world.kernel(kernel).failures()) {
+                        dismissals.add(operator.ask(new AdminRequest.Dismiss(kernel, failure.id())));
+                    }
+                }
+                dismissals.forEach(world::await);
+            } else if (census.continuations() > 0 || outsiders.stream().anyMatch(each -> each.troupe.isWaiting())) {
+                world.skip(LONGEST_TIMER);
+            } else {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.oracle.Event;
+import dev.vatline.oracle.Ref;
+import dev.vatline.oracle.Renaming;
+import dev.vatline.oracle.Step;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gathers the history of a run. A turn can run and then be lost, in a crash or with a deposed leader. So each turn also
+ * writes its number to a row beside the kernel's own, which commits or vanishes with the turn's effects, and only the
+ * turns whose rows are there in the end count.
+ */
+final class Recorder {
+    /** A key space that kernels do not use. */
+    static final byte SPACE = 0x7E;
+
+    /** What the current turn has noted. */
+    record Notes(Recorder recorder, List<Event> events) {}
+
+    private static final ScopedValue<Notes> TURN = ScopedValue.newInstance();
+
+    private final List<Step> steps = new ArrayList<>();
+    private final BitSet ofClients = new BitSet();
+    private final Map<Ref, Ref> commonNames = new HashMap<>();
+    private long numbers;
+
+    static Notes notesOfThisTurn() {
+        return TURN.get();
+    }
+
+    long fresh() {
+        return ++numbers;
+    }
+
+    void match(Ref alias, Ref common) {
+        commonNames.put(alias, common);
+    }
+
+    /** Records a step that no crash can take back. */
+    void add(Step step) {
+        ofClients.set(steps.size());
+        steps.add(step);
+    }
+
+    Programs watch(Programs programs, Rows rows) {
+        return delivery -> {
+            Notes notes = new Notes(this, new ArrayList<>());
+            Turn turn = ScopedValue.where(TURN, notes).call(() -> programs.run(delivery));
+            if (!notes.events.isEmpty() && !(turn.outcome() instanceof Outcome.Failure)) {
+                rows.insert(key(steps.size()), new byte[1]);
+                steps.add(new Step(delivery.vatName(), delivery.timeMillis(), notes.events));
+            }
+            return turn;
+        };
+    }
+
+    /** The steps that have committed, given the rows of every kernel at rest. */
+    List<Step> history(List<Rows> kernels) {
+        BitSet committed = (BitSet) ofClients.clone();
+        for (Rows rows : kernels) {
+            for (Rows.Row row : rows.scan(key(0), key(Integer.MAX_VALUE), steps.size() + 1, false)) {
+                committed.set(ByteBuffer.wrap(row.key()).getInt(1));
+            }
+        }
+        return committed.stream()
+                .mapToObj(steps::get)
+                .map(new Renaming(commonNames)::apply)
+                .toList();
+    }
+
+    private static byte[] key(int step) {
+        return ByteBuffer.allocate(5).put(SPACE).putInt(step).array();
+    }
+}

@@ -1,0 +1,97 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.kernel.Settings;
+import dev.vatline.log.LogTuning;
+import dev.vatline.oracle.program.Temperament;
+import dev.vatline.simulator.Fault;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.World;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Everything that decides one random run. */
+public record Setting(
+        long seed,
+        int regions,
+        int nodesPerRegion,
+        int replicas,
+        int vats,
+        int clients,
+        Set<Fault> faults,
+        Temperament temperament) {
+    private static final List<String> REGIONS = List.of("east", "west", "south");
+
+    /** Without a number of nodes, the seed chooses from two to nine. Past three, a number is rounded up to fill the regions. */
+    public static Setting of(long seed, OptionalInt nodes) {
+        SplittableRandom dice = new SplittableRandom(~seed);
+        int count = nodes.orElse(new int[] {2, 3, 3, 3, 3, 3, 4, 6, 6, 9}[dice.nextInt(10)]);
+        int replicas = count >= 3 && dice.nextInt(4) > 0 ? 3 : 1;
+        int regions = count <= 3 && replicas == 3 && dice.nextBoolean() ? 1 : count == 4 ? 1 : Math.min(count, 3);
+        Set<Fault> faults = EnumSet.allOf(Fault.class);
+        int percent = dice.nextBoolean() ? 80 : 30;
+        faults.removeIf(_ -> dice.nextInt(100) >= percent);
+        int vats = Math.max(2, Math.min(count, 3) + dice.nextInt(3) + (count > 9 ? count / 2 : 0));
+        return new Setting(
+                seed,
+                regions,
+                Math.ceilDiv(count, regions),
+                replicas,
+                vats,
+                dice.nextInt(3),
+                faults,
+                Temperament.of(seed));
+    }
+
+    List<String> regionNames() {
+        return REGIONS.subList(0, regions);
+    }
+
+    Plan plan() {
+        SplittableRandom dice = new SplittableRandom(seed * 31);
+        Plan plan = World.plan()
+                .seed(seed)
+                .regions(regionNames().toArray(String[]::new))
+                .nodesPerRegion(nodesPerRegion)
+                .replicas(replicas)
+                .kernelsPerNode(regions * nodesPerRegion <= 3 && dice.nextInt(5) == 0 ? 2 : 1);
+        if (replicas == 3 && regions == 3 && (nodesPerRegion < 3 || dice.nextInt(4) == 0)) {
+            plan.spreadReplicas();
+        }
+        if (dice.nextInt(3) > 0) {
+            plan.logTuning(LogTuning.TINY);
+        }
+        Settings usual = Settings.DEFAULT;
+        return plan.settings(new Settings(
+                dice.nextBoolean() ? 2 : usual.cachedRows(),
+                usual.lazyMillis(),
+                usual.resendMillis(),
+                usual.sessionMillis(),
+                usual.lastingSessionMillis(),
+                usual.idempotencyMillis()));
+    }
+
+    List<Setting> smaller() {
+        List<Setting> settings = new ArrayList<>();
+        for (Fault fault : faults) {
+            Set<Fault> fewer = EnumSet.copyOf(faults);
+            fewer.remove(fault);
+            settings.add(with(vats, clients, fewer, temperament));
+        }
+        if (clients > 0) {
+            settings.add(with(vats, clients - 1, faults, temperament));
+        }
+        if (vats > 2) {
+            settings.add(with(vats - 1, clients, faults, temperament));
+        }
+        temperament.milder().forEach(milder -> settings.add(with(vats, clients, faults, milder)));
+        return settings;
+    }
+
+    private Setting with(int newVats, int newClients, Set<Fault> newFaults, Temperament newTemperament) {
+        return new Setting(seed, regions, nodesPerRegion, replicas, newVats, newClients, newFaults, newTemperament);
+    }
+}

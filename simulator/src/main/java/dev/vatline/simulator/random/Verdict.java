@@ -1,0 +1,40 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.oracle.Shrinker;
+import dev.vatline.oracle.Step;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one random run went.
+ *
+ * @param failure what went wrong and how it came about, or null
+ */
+public record Verdict(
+        Setting setting,
+        long deliveries,
+        long faults,
+        @Nullable String failure,
+        List<Step> history) {
+    public boolean failed() {
+        return failure != null;
+    }
+
+    /** The failure without its names and numbers. */
+    public String symptom() {
+        return failure == null ? "" : failure.lines().findFirst().orElse("").replaceAll("[-\\w#.']*\\d[-\\w#.']*", "_");
+    }
+
+    /** The smallest run like this one that fails in the same way. */
+    public Verdict shrunk() {
+        return RandomRun.of(Shrinker.shrink(
+                setting,
+                Setting::smaller,
+                smaller -> RandomRun.of(smaller).symptom().equals(symptom())));
+    }
+
+    @Override
+    public String toString() {
+        return setting + "\n" + (failure == null ? "passed" : failure);
+    }
+}
