@@ -133,7 +133,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
         Token token = token();
         if (stage instanceof Checking(ToNode.Hello hello)) {
             welcomeIfKnown(hello);
-        } else if (token != null && !token.equals(node.self.charter().token(token.digest()))) {
+        } else if (token != null && !token.equals(node.self.token(token.digest()))) {
             refuse(Cause.TOKEN, "the token has been revoked");
         } else if (stage instanceof Attached attached) {
             // The client needs the map only to find this kernel's other replicas.
@@ -192,7 +192,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
 
     /** Returns whether the hello has been answered. */
     private boolean welcomeIfKnown(ToNode.Hello hello) {
-        Token token = node.self.charter().token(Tokens.digest(hello.token()));
+        Token token = node.self.token(Tokens.digest(hello.token()));
         if (token == null) {
             return false;
         }

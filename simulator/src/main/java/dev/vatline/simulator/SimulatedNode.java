@@ -10,6 +10,7 @@ import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of the cluster, and what can be done to it. A node that goes down stays down until it is restarted. */
@@ -159,6 +160,11 @@ public final class SimulatedNode {
     /** What it would tell an operator of its replicas. Empty while it is down. */
     public List<ReplicaReport> replicas() {
         return node == null ? List.of() : node.replicas();
+    }
+
+    /** The newest charter that it has. It must be up. */
+    public Charter charter() {
+        return Objects.requireNonNull(node, "the node is down").charter();
     }
 
     /** Whether it is up, and each of its replicas can be relied on for all that it ever acknowledged. */

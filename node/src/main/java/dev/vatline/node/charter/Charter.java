@@ -61,14 +61,6 @@ public record Charter(
         return firstMembers.get(group == KEEPERS ? 0 : group + 1);
     }
 
-    /** Digests are compared in no special way: the time that takes tells of a digest, not of a secret. */
-    public @Nullable Token token(String digest) {
-        return tokens.stream()
-                .filter(token -> token.digest().equals(digest))
-                .findFirst()
-                .orElse(null);
-    }
-
     /** A group as operators read it. */
     public static String show(int group) {
         return group == KEEPERS ? "the map" : "kernel " + group;

@@ -3,7 +3,7 @@ package dev.vatline.node.charter;
 /** The names that operators give to clusters, regions, nodes and tokens. They are safe in logs, paths and certificates. */
 public final class Labels {
     public static final String RULE =
-            "1 to 63 letters, digits, dots, dashes or underscores, starting with a letter or digit";
+            "1 to 63 ASCII letters, digits, dots, dashes or underscores, starting with a letter or digit";
 
     private Labels() {}
 

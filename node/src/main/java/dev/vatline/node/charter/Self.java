@@ -1,14 +1,18 @@
 package dev.vatline.node.charter;
 
+import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.Topology;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Who this node is, and the newest charter that it has. One loop changes it, and any thread may read it. */
 public final class Self implements Topology {
-    private record Known(Charter charter, int id, List<String> regions) {}
+    private record Known(Charter charter, int id, List<String> regions, Map<String, Token> tokensByDigest) {}
 
     private final String name;
     private volatile Known known;
@@ -33,6 +37,11 @@ public final class Self implements Topology {
 
     public ClusterMap map() {
         return known.charter.map();
+    }
+
+    /** The time that this takes can tell of a digest, but not of a secret. */
+    public @Nullable Token token(String digest) {
+        return known.tokensByDigest.get(digest);
     }
 
     public boolean wasRemoved() {
@@ -65,6 +74,8 @@ public final class Self implements Topology {
         return new Known(
                 charter,
                 member == null ? ClusterMap.NOBODY : member.id(),
-                charter.map().kernels().stream().map(Seat::region).toList());
+                charter.map().kernels().stream().map(Seat::region).toList(),
+                charter.tokens().stream()
+                        .collect(Collectors.toMap(Token::digest, token -> token, (first, _) -> first)));
     }
 }

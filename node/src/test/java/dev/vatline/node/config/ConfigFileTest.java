@@ -90,7 +90,7 @@ class ConfigFileTest {
             data = "data"      | ~~                      | data is missing
             data = "data"      | Data = "data"           | :2: Data is not a setting
             "eu-2", region     | "eu-4", region          | :1: name is not among cluster.nodes
-            "tidewater"        | "tide water"            | :10: cluster.name must be 1 to 63 letters
+            "tidewater"        | "tide water"            | :10: cluster.name must be 1 to 63 ASCII letters
             """)
     void namesTheKeyAndLineOfAMistake(String right, String wrong, String message) {
         assertThatThrownBy(() -> read(SAMPLE.replace(right, wrong)))
