@@ -1,8 +1,12 @@
 package dev.vatline.log;
 
 import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.log.raft.Packets;
+import dev.vatline.log.raft.Peers;
 import dev.vatline.platform.Loop;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * One member's copy of a group's log and rows. It belongs to one loop, and every method must be called there. Members
@@ -37,10 +41,11 @@ public interface Replica {
     }
 
     /** Returns at once, and reads the disk away from the loop. */
-    @SuppressWarnings("DoNotCallSuggester")
     static Replica open(
             Identity identity, Loop loop, Storage storage, Transport transport, Listener listener, LogTuning tuning) {
-        throw new UnsupportedOperationException("" + identity + loop + storage + transport + listener + tuning);
+        Peers peers = (member, message) -> transport.send(member, Packets.encode(message));
+        RandomGenerator random = new SplittableRandom(identity.seed());
+        return new OpenReplica(new Context(identity, peers, listener, tuning, new Wishes(), random), loop, storage);
     }
 
     /**

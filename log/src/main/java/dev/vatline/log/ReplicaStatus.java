@@ -30,6 +30,12 @@ public record ReplicaStatus(
         long commits,
         long syncs) {
 
+    /** The status of a replica that is taking no part. */
+    static ReplicaStatus absent(Role role, String problem, List<Integer> awaited) {
+        return new ReplicaStatus(
+                role, problem, awaited, 0, Replica.NOBODY, 0, 0, 0, List.of(), List.of(), List.of(), 0, 0, 0);
+    }
+
     public enum Role {
         /** It is reading its disk. */
         OPENING,

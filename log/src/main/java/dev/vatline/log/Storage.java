@@ -43,6 +43,31 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
         }
     }
 
+    /** Throws unless the disk takes and syncs a write of some size, so that a replica does not rejoin only to fail. */
+    void requireRoom(int group, LogTuning tuning) {
+        String name = "probe-" + group;
+        byte[] zeros = new byte[tuning.partBytes()];
+        try (Disk.File file = disk.open(name)) {
+            for (long offset = 0; offset < tuning.segmentBytes() / 2; offset += zeros.length) {
+                file.write(offset, zeros, zeros.length);
+            }
+            file.sync();
+        } finally {
+            disk.delete(name);
+        }
+    }
+
+    /** The folder is renamed first, so that a crash cannot leave part of a replica that looks like a whole one. */
+    void delete(int group) {
+        String doomed = "deleted-" + group;
+        disk.delete(doomed);
+        if (groups().contains(group)) {
+            disk.rename(folderOf(group), doomed);
+            disk.sync();
+            disk.delete(doomed);
+        }
+    }
+
     static String folderOf(int group) {
         return REPLICA_PREFIX + group;
     }

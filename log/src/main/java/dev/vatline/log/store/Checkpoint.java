@@ -31,8 +31,8 @@ public interface Checkpoint extends AutoCloseable {
     /** The rows with {@code from <= key < to}. */
     Cursor scan(byte[] from, byte[] to, boolean descending);
 
-    /** Every row in ascending order, read so as not to displace cached rows. */
-    Cursor scanAll();
+    /** Every row from a key on, in ascending order, read so as not to displace cached rows. */
+    Cursor scanAll(byte[] from);
 
     /** Makes all of the changes durable, or none. Their keys are distinct and ascending. */
     void write(List<? extends Change> changes);

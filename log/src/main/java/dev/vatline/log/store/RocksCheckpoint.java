@@ -72,8 +72,10 @@ final class RocksCheckpoint implements Checkpoint {
     }
 
     @Override
-    public Cursor scanAll() {
-        return new RocksCursor(new ReadOptions().setFillCache(false), List.of(), false);
+    public Cursor scanAll(byte[] from) {
+        Slice lower = new Slice(from);
+        return new RocksCursor(
+                new ReadOptions().setFillCache(false).setIterateLowerBound(lower), List.of(lower), false);
     }
 
     @Override

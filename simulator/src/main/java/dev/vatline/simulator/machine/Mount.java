@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated folder as a program uses it, with its disk's faults. */
@@ -157,8 +156,8 @@ final class Mount implements Disk {
         }
 
         @Override
-        public Cursor scanAll() {
-            return rows().cursor(UnaryOperator.identity());
+        public Cursor scanAll(byte[] from) {
+            return rows().cursor(all -> all.tailMap(from, true));
         }
 
         @Override

@@ -1,0 +1,189 @@
+package dev.vatline.log;
+
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.log.file.Entry;
+import dev.vatline.log.file.LogWriter;
+import dev.vatline.log.file.Position;
+import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Consensus;
+import dev.vatline.log.raft.Feed;
+import dev.vatline.log.store.Batch;
+import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.Store;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's leadership. Writes go straight into the store and into the next batch, and the store is rolled back when
+ * the leadership ends.
+ */
+final class Leading implements Leadership, Rows {
+    private static final int BACKLOG_PARTS = 32;
+
+    private record Waiter(long index, int bytes, Runnable then) {}
+
+    private record Part(Entry.Kind kind, byte[] payload) {}
+
+    private final Scope scope;
+    private final Consensus consensus;
+    private final LogWriter writer;
+    private final Store store;
+    private final long backlogBytes;
+    private final Runnable onProposed;
+    private final Batch batch;
+    private final ArrayDeque<Part> unproposed = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private long waitingBytes;
+    private long commits;
+    private boolean isHeld;
+    private boolean hasEnded;
+
+    Leading(Feed.Source source, Consensus consensus, Runnable onProposed) {
+        this.scope = source.scope();
+        this.consensus = consensus;
+        this.writer = source.writer();
+        this.store = source.store();
+        this.backlogBytes = (long) BACKLOG_PARTS * source.tuning().partBytes();
+        this.onProposed = onProposed;
+        this.batch = new Batch(source.tuning().partBytes());
+    }
+
+    @Override
+    public Rows rows() {
+        return this;
+    }
+
+    @Override
+    public void commit(Runnable then) {
+        if (hasEnded || scope.hasEnded()) {
+            return;
+        }
+        int bytes = Math.toIntExact(batch.bytes());
+        List<byte[]> parts = batch.finish();
+        for (int i = 0; i < parts.size(); i++) {
+            unproposed.add(new Part(i == parts.size() - 1 ? Entry.Kind.BATCH : Entry.Kind.PART, parts.get(i)));
+            store.logged(parts.get(i).length);
+        }
+        waiters.add(new Waiter(lastIndex(), bytes, then));
+        waitingBytes += bytes;
+        if (!parts.isEmpty()) {
+            commits++;
+            freezeIfDue();
+            scope.run(onProposed);
+        } else if (lastIndex() <= writer.commitIndex()) {
+            scope.execute(this::release);
+        }
+    }
+
+    /** Whenever this is true because of earlier commits, a callback is still to come. */
+    @Override
+    public boolean isBacklogged() {
+        return waitingBytes >= backlogBytes || waiters.size() >= Consensus.PENDING_ENTRIES / 2 || store.isFull();
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+        requireLeading();
+        try {
+            return store.get(key);
+        } catch (DamageException | UncheckedIOException e) {
+            scope.fail(e);
+            throw e;
+        }
+    }
+
+    @Override
+    public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending) {
+        requireLeading();
+        try {
+            return store.scan(from, to, limit, descending);
+        } catch (DamageException | UncheckedIOException e) {
+            scope.fail(e);
+            throw e;
+        }
+    }
+
+    @Override
+    public void insert(byte[] key, byte[] value) {
+        write(key, value, true);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        write(key, value, false);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+        write(key, null, false);
+    }
+
+    long commits() {
+        return commits;
+    }
+
+    /** Whether every batch is in the log, so that an entry of another kind may come next. */
+    boolean isProposed() {
+        return unproposed.isEmpty();
+    }
+
+    /** Keeps further batches out of the log, or lets them in again. */
+    void hold(boolean held) {
+        isHeld = held;
+    }
+
+    void propose() {
+        while (!isHeld
+                && !unproposed.isEmpty()
+                && writer.log().lastIndex() - writer.commitIndex() < Consensus.PENDING_ENTRIES) {
+            Part part = unproposed.remove();
+            consensus.propose(part.kind, part.payload);
+        }
+    }
+
+    /** Runs the callbacks of what has committed. The last waits for room in the store, to wake a caller who paused. */
+    void release() {
+        while (!hasEnded
+                && !scope.hasEnded()
+                && !waiters.isEmpty()
+                && waiters.getFirst().index <= writer.commitIndex()
+                && (waiters.size() > 1 || !store.isFull())) {
+            Waiter waiter = waiters.remove();
+            waitingBytes -= waiter.bytes;
+            waiter.then.run();
+        }
+    }
+
+    void freezeIfDue() {
+        if (store.shouldFreeze() && batch.bytes() == 0 && lastIndex() > store.checkpointIndex()) {
+            store.freeze(
+                    new Position(lastIndex(), consensus.term()), writer.log().members());
+        }
+    }
+
+    void end() {
+        hasEnded = true;
+        waiters.clear();
+        unproposed.clear();
+    }
+
+    /** The index that the last part of the last batch has, or will have. */
+    private long lastIndex() {
+        return writer.log().lastIndex() + unproposed.size();
+    }
+
+    private void write(byte[] key, byte @Nullable [] value, boolean isInsert) {
+        requireLeading();
+        store.write(key, value, isInsert);
+        batch.add(key, value, isInsert);
+    }
+
+    private void requireLeading() {
+        if (hasEnded) {
+            throw new IllegalStateException("these rows belong to a leadership that has ended");
+        }
+    }
+}

@@ -1,0 +1,351 @@
+package dev.vatline.log;
+
+import dev.vatline.log.file.Log;
+import dev.vatline.log.file.LogWriter;
+import dev.vatline.log.file.Members;
+import dev.vatline.log.file.Pledge;
+import dev.vatline.log.file.Position;
+import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Consensus;
+import dev.vatline.log.raft.Feed;
+import dev.vatline.log.raft.Floor;
+import dev.vatline.log.raft.Following;
+import dev.vatline.log.raft.Gate;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Message.Answer;
+import dev.vatline.log.raft.Message.Append;
+import dev.vatline.log.raft.Message.Appended;
+import dev.vatline.log.raft.Message.Ask;
+import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.Election;
+import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.raft.Message.SnapshotPart;
+import dev.vatline.log.raft.Message.SnapshotProgress;
+import dev.vatline.log.raft.Message.TakeOver;
+import dev.vatline.log.raft.SnapshotReceiver;
+import dev.vatline.log.store.Applier;
+import dev.vatline.log.store.Checkpoint;
+import dev.vatline.log.store.Mark;
+import dev.vatline.log.store.Scrub;
+import dev.vatline.log.store.Store;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** A replica that has passed the gate and takes part in its group. Every event ends in {@link #advance}. */
+final class Member implements SnapshotReceiver.Destination {
+    /** The replica that should lead has this long to itself after a start. */
+    private static final long HEAD_START_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** How many times the usual length of log is kept for a follower that is being brought up to date. */
+    private static final int CATCH_UP_FACTOR = 64;
+
+    private final Context context;
+    private final Scope scope;
+    private final Recovery recovery;
+    private final Floor floor;
+    private final BiConsumer<Long, Mark> installer;
+    private final LogWriter writer;
+    private final Log log;
+    private final Store store;
+    private final Applier applier;
+    private final Scrub scrub;
+    private final Consensus consensus;
+    private final Following following;
+    private final SnapshotReceiver snapshots;
+    private final long startNanos;
+    private @Nullable Term term;
+    private long lastGeneration;
+    private long earlierCommits;
+    private int knownLeader = Replica.NOBODY;
+    private int knownTerm;
+    private boolean isApplyScheduled;
+
+    /**
+     * Takes over files that have been adopted.
+     *
+     * @param installer restarts the replica on a snapshot
+     */
+    Member(Context context, Scope scope, Recovery recovery, Floor floor, BiConsumer<Long, Mark> installer) {
+        this.context = context;
+        this.scope = scope;
+        this.recovery = recovery;
+        this.floor = floor;
+        this.installer = installer;
+        this.startNanos = scope.nowNanos();
+        long generation = recovery.generation();
+        lastGeneration = generation;
+        writer = new LogWriter(scope, recovery.files(), context.tuning(), context.random(), this::advance);
+        log = writer.log();
+        store = new Store(
+                scope,
+                recovery.checkpoint(),
+                recovery.mark(),
+                () -> recovery.openCheckpoint(generation),
+                context.tuning(),
+                this::advance);
+        applier = new Applier(log, store);
+        scrub = new Scrub(scope, store);
+        consensus = new Consensus(context.identity(), scope, writer, context.random(), this::send);
+        following = new Following(consensus, writer, store, context.peers(), this::canLead);
+        snapshots = new SnapshotReceiver(scope, context.peers(), this);
+    }
+
+    void start() {
+        consensus.start();
+        advance();
+    }
+
+    int leader() {
+        return consensus.leader();
+    }
+
+    Pledge pledge() {
+        return writer.pledge();
+    }
+
+    Position synced() {
+        return log.position(writer.syncedIndex());
+    }
+
+    boolean isAlone() {
+        return term != null
+                && log.members().all().size() == 1
+                && context.wishes().members.size() <= 1;
+    }
+
+    void receive(int member, Message message) {
+        switch (message) {
+            case Append append -> following.receive(member, append);
+            case Appended appended when term != null -> term.receive(member, appended);
+            case Mismatch mismatch when term != null -> term.receive(member, mismatch);
+            case SnapshotProgress progress when term != null -> term.receive(member, progress);
+            case SnapshotPart part when part.term() == consensus.term() -> snapshots.receive(member, part);
+            case Canvass canvass when floor.isAbove(canvass.last()) && floor.isAbove(log.last()) -> {}
+            case TakeOver _ when !mayStand() -> {}
+            case Election election -> consensus.receive(member, election);
+            case Ask ask -> {
+                Answer answer = answer(ask.nonce());
+                writer.afterSync(() -> context.peers().send(member, answer));
+            }
+            case Answer answer -> floor.receive(member, answer);
+            case Appended _, Mismatch _, SnapshotProgress _, SnapshotPart _ -> {}
+        }
+        advance();
+    }
+
+    void tick() {
+        consensus.tick();
+        advance();
+        if (scope.hasEnded()) {
+            return;
+        }
+        following.tick();
+        snapshots.tick(consensus.term());
+        scrub.tick();
+        floor.tick(isStranded(), this::newGate, context.wishes().members);
+        if (term != null) {
+            term.tick();
+        }
+        trim();
+        writer.sealIfIdle(TimeUnit.SECONDS.toNanos(1));
+        advance();
+    }
+
+    void suspectLeader() {
+        consensus.suspectLeader();
+    }
+
+    /** Acts on a new wish at once, and returns whether that began a handover. */
+    boolean steer() {
+        if (term != null) {
+            term.steer();
+            advance();
+        }
+        return term != null && term.isHandingOver();
+    }
+
+    /** Ends any leadership. The scope has ended already. */
+    void stop() {
+        boolean wasLeading = term != null && term.isLeading();
+        endTerm();
+        if (wasLeading) {
+            context.listener().deposed();
+        }
+        announce(Replica.NOBODY);
+    }
+
+    ReplicaStatus status() {
+        Members members = log.membersAt(writer.commitIndex());
+        boolean isWhole = !floor.isAbove(synced()) && members.voters().contains(context.self());
+        ReplicaStatus.Role follower = isWhole && !pledge().isImpaired() && writer.isPledgeSynced()
+                ? ReplicaStatus.Role.FOLLOWER
+                : ReplicaStatus.Role.CATCHING_UP;
+        return new ReplicaStatus(
+                term != null && term.isLeading() ? ReplicaStatus.Role.LEADER : follower,
+                isStranded() ? "its peers had entries that it lacks, and no leader is supplying them" : "",
+                List.of(),
+                consensus.term(),
+                consensus.leader(),
+                log.lastIndex(),
+                writer.commitIndex(),
+                store.checkpointIndex(),
+                members.voters(),
+                members.learners(),
+                term == null ? List.of() : term.followers(),
+                writer.bytes(),
+                earlierCommits + (term == null ? 0 : term.commits()),
+                writer.syncs());
+    }
+
+    /** Whether it is waiting for entries that only an absent peer has. */
+    boolean isStranded() {
+        return floor.isAbove(synced()) && consensus.leader() == Replica.NOBODY;
+    }
+
+    @Override
+    public long newGeneration() {
+        return ++lastGeneration;
+    }
+
+    @Override
+    public Checkpoint open(long generation) {
+        return recovery.openCheckpoint(generation);
+    }
+
+    @Override
+    public void delete(long generation) {
+        recovery.deleteCheckpoint(generation);
+    }
+
+    /** A log that reaches the snapshot may have entries after it that were acknowledged, and must be kept. */
+    @Override
+    public boolean install(long generation, Mark mark) {
+        boolean isNeeded = mark.position().index() > consensus.commitIndex() && !log.holds(mark.position());
+        if (isNeeded) {
+            installer.accept(generation, mark);
+        }
+        return isNeeded;
+    }
+
+    private void advance() {
+        if (scope.hasEnded()) {
+            return;
+        }
+        changeTerm();
+        writer.committed(consensus.commitIndex());
+        if (pledge().isImpaired() && !floor.isAbove(synced())) {
+            writer.setPledge(pledge().impaired(false));
+        }
+        if (term == null || !term.isLeading()) {
+            apply();
+        }
+        store.committed(writer.commitIndex());
+        if (term != null) {
+            term.advance();
+        } else {
+            writer.flush();
+            following.answer();
+        }
+    }
+
+    private void changeTerm() {
+        boolean isElected = consensus.leader() == context.self();
+        if (term != null && (!isElected || term.number() != consensus.term())) {
+            boolean wasLeading = term.isLeading();
+            endTerm();
+            if (wasLeading) {
+                applier.rollBack();
+                context.listener().deposed();
+            }
+        }
+        if (term == null && isElected) {
+            Feed.Source source =
+                    new Feed.Source(scope, writer, store, context.peers(), context.tuning(), consensus.term());
+            term = new Term(context.self(), context.wishes(), source, consensus);
+        }
+        announce(consensus.leader());
+    }
+
+    private void endTerm() {
+        if (term != null) {
+            earlierCommits += term.commits();
+            term.end();
+            term = null;
+        }
+    }
+
+    private void announce(int leader) {
+        if (leader != knownLeader || (leader != Replica.NOBODY && consensus.term() != knownTerm)) {
+            knownLeader = leader;
+            knownTerm = consensus.term();
+            context.listener().leaderChanged(leader, knownTerm);
+        }
+    }
+
+    private void apply() {
+        if (isApplyScheduled) {
+            return;
+        }
+        if (applier.apply(writer.commitIndex())) {
+            isApplyScheduled = true;
+            scope.execute(() -> {
+                isApplyScheduled = false;
+                advance();
+            });
+        } else if (term != null && applier.seenIndex() >= term.firstIndex() && !store.isFull()) {
+            context.listener().lead(term.lead());
+        }
+    }
+
+    private void trim() {
+        long checkpointIndex = store.checkpointIndex();
+        long retainedBytes = context.tuning().retainedBytes();
+        long neededAfter = term == null ? checkpointIndex : Math.min(checkpointIndex, term.neededAfter());
+        boolean isAnyBehind = term == null ? log.members().all().size() > 1 : !term.areAllSteady();
+        writer.trim(neededAfter, !isAnyBehind ? 0 : term == null ? retainedBytes / 2 : retainedBytes);
+        writer.trim(checkpointIndex, retainedBytes * CATCH_UP_FACTOR);
+    }
+
+    private Gate newGate() {
+        return new Gate(context.self(), answer(context.random().nextLong()), context.peers());
+    }
+
+    private Answer answer(long nonce) {
+        return new Answer(
+                nonce,
+                consensus.term(),
+                log.last(),
+                log.position(writer.commitIndex()),
+                term != null && term.isLeading(),
+                pledge().isImpaired(),
+                false,
+                log.members(),
+                log.membersAt(writer.commitIndex()).voters());
+    }
+
+    private void send(int member, Election message) {
+        if (message instanceof TakeOver) {
+            context.peers().send(member, message);
+        } else if (!(message instanceof Canvass) || (mayStand() && !isYielding())) {
+            writer.afterSync(() -> context.peers().send(member, message));
+        }
+    }
+
+    private boolean mayStand() {
+        return !floor.isAbove(log.last())
+                && !context.wishes().isRetiring
+                && log.members().voters().contains(context.self());
+    }
+
+    private boolean isYielding() {
+        int preferred = context.wishes().preferredLeader;
+        int first = preferred == Replica.NOBODY ? log.members().voters().getFirst() : preferred;
+        return first != context.self() && knownTerm == 0 && scope.nowNanos() - startNanos < HEAD_START_NANOS;
+    }
+
+    private boolean canLead() {
+        return mayStand() && !isApplyScheduled && !store.isFull();
+    }
+}

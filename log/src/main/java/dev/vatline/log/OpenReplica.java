@@ -1,0 +1,321 @@
+package dev.vatline.log;
+
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.log.file.Pledge;
+import dev.vatline.log.file.Position;
+import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Floor;
+import dev.vatline.log.raft.Gate;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Message.Answer;
+import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Packets;
+import dev.vatline.log.raft.Timing;
+import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.Mark;
+import dev.vatline.platform.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's life: it reads its disk, waits at the gate, and is a member. Any trouble with the disk ends the member,
+ * as a crash would, and starts that life again.
+ */
+final class OpenReplica implements Replica {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
+    private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long HAND_OVER_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int LONE_TICKS = 10;
+
+    private sealed interface Phase {}
+
+    /** Blocking work is under way, or a pause before it. */
+    private record Busy(Role role, String problem) implements Phase {}
+
+    private record Waiting(Recovery recovery, Gate gate) implements Phase {}
+
+    private record Serving(Member member) implements Phase {}
+
+    private record Closed() implements Phase {}
+
+    /** What a member had when it ended. If the disk still has as much, there is no need for the gate. */
+    private record Memory(Pledge pledge, Position synced) {}
+
+    private record Stashed(int member, Canvass canvass) {}
+
+    private final Context context;
+    private final Loop loop;
+    private final Storage storage;
+    private final List<Runnable> afterClose = new ArrayList<>();
+    private final Floor floor = new Floor();
+    private Scope scope;
+    private Phase phase = new Busy(Role.OPENING, "");
+
+    private String checkpointDamage = "";
+    private String lastProblem = "";
+    private @Nullable Memory memory;
+    private @Nullable Stashed stashed;
+    private Loop.@Nullable Timer ticker;
+
+    OpenReplica(Context context, Loop loop, Storage storage) {
+        this.context = context;
+        this.loop = loop;
+        this.storage = storage;
+        this.scope = new Scope(loop, this::failed);
+        recover(() -> {});
+    }
+
+    @Override
+    public void receive(int sender, byte[] packet) {
+        Message message = Packets.decode(packet);
+        if (phase instanceof Serving(Member member)) {
+            scope.run(() -> member.receive(sender, message));
+        } else if (phase instanceof Waiting waiting) {
+            waiting.gate.receive(sender, message);
+            if (message instanceof Answer && waiting.gate.isOpen()) {
+                pass(waiting);
+            }
+        }
+        // The first election need not wait for a retry just because this replica passed the gate a moment later.
+        if (!(phase instanceof Serving) && message instanceof Canvass canvass) {
+            stashed = new Stashed(sender, canvass);
+        }
+    }
+
+    @Override
+    public void connectionLost(int lost) {
+        if (phase instanceof Serving(Member member) && lost == member.leader() && lost != context.self()) {
+            member.suspectLeader();
+        }
+    }
+
+    @Override
+    public int leader() {
+        return phase instanceof Serving(Member member) ? member.leader() : NOBODY;
+    }
+
+    @Override
+    public int term() {
+        return phase instanceof Serving(Member member)
+                ? member.pledge().term()
+                : memory == null ? 0 : memory.pledge.term();
+    }
+
+    @Override
+    public ReplicaStatus status() {
+        return switch (phase) {
+            case Serving(Member member) -> member.status();
+            case Busy(Role role, String problem) -> ReplicaStatus.absent(role, problem, List.of());
+            case Closed _ -> ReplicaStatus.absent(Role.CLOSED, "", List.of());
+            case Waiting(Recovery recovery, Gate gate) -> {
+                String damage = recovery.damage().isEmpty() ? "" : recovery.damage() + "; ";
+                String problem =
+                        isBeyondRepair(recovery, gate) && gate.awaited().isEmpty()
+                                ? "there is no other replica to repair it from, so it must be restored from a backup."
+                                : gate.problem();
+                yield ReplicaStatus.absent(Role.WAITING, damage + problem, gate.awaited());
+            }
+        };
+    }
+
+    @Override
+    public void setMembers(List<Integer> members) {
+        context.wishes().members = List.copyOf(members);
+    }
+
+    @Override
+    public void setPreferredLeader(int member) {
+        context.wishes().preferredLeader = member;
+    }
+
+    @Override
+    public void handOver(Runnable then) {
+        context.wishes().isRetiring = true;
+        long deadlineNanos = loop.steadyNanos() + HAND_OVER_NANOS;
+        loop.execute(() -> awaitHandOver(deadlineNanos, then));
+    }
+
+    @Override
+    public boolean overrideGate() {
+        if (phase instanceof Waiting waiting && !isBeyondRepair(waiting.recovery, waiting.gate)) {
+            LOGGER.warn("The gate of group {} was overridden: {}", group(), waiting.gate.problem());
+            floor.remove();
+            pass(waiting);
+            return true;
+        }
+        if (phase instanceof Serving(Member member) && member.isStranded()) {
+            LOGGER.warn(
+                    "The gate of group {} was overridden: {}",
+                    group(),
+                    member.status().problem());
+            floor.remove();
+            return true;
+        }
+        return false;
+    }
+
+    @Override
+    public void close(Runnable then) {
+        if (phase instanceof Closed) {
+            if (afterClose.isEmpty()) {
+                loop.execute(then);
+            } else {
+                afterClose.add(then);
+            }
+            return;
+        }
+        afterClose.add(then);
+        end(new Closed(), () -> {
+            List<Runnable> waiting = List.copyOf(afterClose);
+            afterClose.clear();
+            waiting.forEach(Runnable::run);
+        });
+    }
+
+    @Override
+    public void destroy(Runnable then) {
+        close(() -> loop.offload(() -> storage.delete(group()), failure -> {
+            if (failure != null) {
+                LOGGER.warn("Cannot delete the replica of group {}: {}", group(), failure.getMessage());
+            }
+            then.run();
+        }));
+    }
+
+    private int group() {
+        return context.identity().group();
+    }
+
+    private void awaitHandOver(long deadlineNanos, Runnable then) {
+        if (phase instanceof Serving(Member member) && loop.steadyNanos() - deadlineNanos < 0 && member.steer()) {
+            loop.schedule(Timing.TICK_NANOS / 10, () -> awaitHandOver(deadlineNanos, then));
+        } else {
+            then.run();
+        }
+    }
+
+    /** @param first blocking work to do before the folder is read */
+    private void recover(Runnable first) {
+        Scope current = scope;
+        String damage = checkpointDamage;
+        current.compute(
+                () -> {
+                    first.run();
+                    return new Recovery(current, storage, context.identity(), damage);
+                },
+                this::recovered);
+    }
+
+    private void recovered(Recovery recovery) {
+        if (!recovery.damage().isEmpty()) {
+            LOGGER.warn("The replica of group {} is damaged: {}", group(), recovery.damage());
+        } else if (memory != null && !recovery.files().log().last().isBehind(memory.synced)) {
+            join(recovery, memory.pledge);
+            return;
+        }
+        memory = null;
+        phase = new Waiting(
+                recovery,
+                new Gate(context.self(), recovery.answer(context.random().nextLong()), context.peers()));
+        tick();
+    }
+
+    private void pass(Waiting waiting) {
+        floor.raiseTo(waiting.gate);
+        join(waiting.recovery, waiting.gate.pledge(waiting.recovery.files().pledge()));
+    }
+
+    private void join(Recovery recovery, Pledge pledge) {
+        phase = new Busy(Role.OPENING, "");
+        long salt = context.random().nextLong();
+        scope.offload(() -> recovery.adopt(pledge, salt), () -> {
+            checkpointDamage = "";
+            Member member = new Member(context, scope, recovery, floor, this::install);
+            phase = new Serving(member);
+            member.start();
+            if (stashed != null) {
+                member.receive(stashed.member, stashed.canvass);
+                stashed = null;
+            }
+            scheduleTick();
+        });
+    }
+
+    private void install(long generation, Mark mark) {
+        Pledge pledge = ((Serving) phase).member.pledge();
+        long salt = context.random().nextLong();
+        LOGGER.info(
+                "Group {} installs a snapshot at entry {}",
+                group(),
+                mark.position().index());
+        restart(
+                new Busy(Role.CATCHING_UP, ""),
+                0,
+                () -> Recovery.install(scope, storage, group(), generation, mark, pledge, salt));
+    }
+
+    private void failed(RuntimeException failure) {
+        if (phase instanceof Closed) {
+            return;
+        }
+        String problem = String.valueOf(failure.getMessage());
+        if (!problem.equals(lastProblem)) {
+            LOGGER.warn("The replica of group {} has stopped, and will try again: {}", group(), problem);
+            lastProblem = problem;
+        }
+        if (failure instanceof DamageException && phase instanceof Serving) {
+            checkpointDamage = problem;
+            restart(new Busy(Role.FAILED, problem), 0, () -> {});
+        } else {
+            restart(new Busy(Role.FAILED, problem), RETRY_NANOS, () -> storage.requireRoom(group(), context.tuning()));
+        }
+    }
+
+    private void restart(Busy busy, long delayNanos, Runnable first) {
+        end(busy, () -> {
+            scope = new Scope(loop, this::failed);
+            scope.schedule(delayNanos, () -> recover(first));
+        });
+    }
+
+    private void end(Phase next, Runnable then) {
+        Phase ended = phase;
+        phase = next;
+        scope.close(then);
+        if (ended instanceof Serving(Member member)) {
+            memory = new Memory(member.pledge(), member.synced());
+            member.stop();
+        }
+    }
+
+    private void tick() {
+        if (phase instanceof Serving(Member member)) {
+            member.tick();
+        } else if (phase instanceof Waiting waiting) {
+            waiting.gate.ask(context.wishes().members);
+            if (waiting.gate.isOpen()) {
+                pass(waiting);
+            }
+        }
+        scheduleTick();
+    }
+
+    /** Ticks are uneven, so that two followers do not stand at the same moment every time. */
+    private void scheduleTick() {
+        if (ticker != null) {
+            ticker.cancel();
+        }
+        long nanos = context.random().nextLong(Timing.TICK_NANOS * 8 / 10, Timing.TICK_NANOS * 12 / 10);
+        boolean isAlone = phase instanceof Serving(Member member) && member.isAlone();
+        Scope current = scope;
+        ticker = loop.schedule(isAlone ? nanos * LONE_TICKS : nanos, () -> current.run(this::tick));
+    }
+
+    private static boolean isBeyondRepair(Recovery recovery, Gate gate) {
+        return recovery.hasLostCheckpoint() && !gate.hasAnswers();
+    }
+}

@@ -1,0 +1,83 @@
+package dev.vatline.log.file;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+
+/** The entries that a replica has, synced or not. It only remembers: {@link LogWriter} makes them durable. */
+public final class Log {
+    private final ArrayList<Entry> entries = new ArrayList<>();
+    private final ArrayDeque<Members> memberships = new ArrayDeque<>();
+    private Position base;
+
+    /** An empty log that follows {@code base}. */
+    public Log(Position base, Members members) {
+        this.base = base;
+        memberships.add(members);
+    }
+
+    /** The position before the first entry. */
+    public Position base() {
+        return base;
+    }
+
+    public long lastIndex() {
+        return base.index() + entries.size();
+    }
+
+    public Position last() {
+        return position(lastIndex());
+    }
+
+    /** For an index from the base's to the last. */
+    public Position position(long index) {
+        return index == base.index() ? base : entry(index).position();
+    }
+
+    public boolean holds(Position position) {
+        long index = position.index();
+        return index >= base.index() && index <= lastIndex() && position(index).equals(position);
+    }
+
+    public Entry entry(long index) {
+        return entries.get((int) (index - base.index() - 1));
+    }
+
+    /** The members as the last entry leaves them. Raft uses these at once, committed or not. */
+    public Members members() {
+        return memberships.getLast();
+    }
+
+    public Members membersAt(long index) {
+        Members found = memberships.getFirst();
+        for (Members members : memberships) {
+            found = members.index() <= index ? members : found;
+        }
+        return found;
+    }
+
+    /** Adds an entry in place of any at its index or after. */
+    void put(Entry entry) {
+        truncateAfter(entry.index() - 1);
+        entries.add(entry);
+        if (entry.kind() == Entry.Kind.MEMBERS) {
+            memberships.add(entry.members());
+        }
+    }
+
+    void truncateAfter(long index) {
+        if (index != lastIndex()) {
+            entries.subList((int) (index - base.index()), entries.size()).clear();
+            memberships.removeIf(members -> members.index() > index);
+        }
+    }
+
+    void forgetThrough(long index) {
+        if (index > base.index()) {
+            Members kept = membersAt(index);
+            Position newBase = position(index);
+            entries.subList(0, (int) (index - base.index())).clear();
+            memberships.removeIf(members -> members.index() < kept.index());
+            base = newBase;
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package dev.vatline.log.file;
+
+import dev.vatline.platform.disk.Disk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A log's segments as they were found, and what they hold after a checkpoint. Every method blocks. */
+public final class LogFiles {
+    private final Scope scope;
+    private final Disk folder;
+    private final int group;
+    private final Log log;
+    private final List<Segment> kept = new ArrayList<>();
+    private Pledge pledge = Pledge.BLANK;
+    private long commitIndex;
+    private long highestIndex;
+    private boolean followsBase;
+    private String damage = "";
+
+    /** Files of which none has been read. {@link #adopt} would replace them all. */
+    public LogFiles(Scope scope, Disk folder, int group, Position base, Members members) {
+        this.scope = scope;
+        this.folder = folder;
+        this.group = group;
+        this.log = new Log(base, members);
+    }
+
+    /** The newest generation that has a segment, or zero. */
+    public static long generation(Disk folder) {
+        List<Name> names = names(folder);
+        return names.isEmpty() ? 0 : names.getLast().generation();
+    }
+
+    /** Reads the segments that follow the base, up to any damage. Changes nothing but a torn tail. */
+    public void read(long generation) {
+        List<Name> names = names(folder).stream()
+                .filter(name -> name.generation() == generation)
+                .toList();
+        ArrayDeque<Name> later = new ArrayDeque<>();
+        for (Name name : names.reversed()) {
+            Segment segment = open(name);
+            if (segment != null && segment.header().highestIndex() <= log.base().index()) {
+                readFrom(segment, later);
+                return;
+            }
+            later.addFirst(name);
+            if (segment != null) {
+                scope.release(segment);
+            }
+        }
+        damage = "no readable part of the log follows the checkpoint";
+    }
+
+    public Log log() {
+        return log;
+    }
+
+    public Pledge pledge() {
+        return pledge;
+    }
+
+    /** An index that is known to be committed. */
+    public long commitIndex() {
+        return Math.clamp(commitIndex, log.base().index(), log.lastIndex());
+    }
+
+    /** What is wrong with the files, or empty. {@link #log} has what comes before it. */
+    public String damage() {
+        return damage;
+    }
+
+    /** Makes what was read the whole log, deletes all other segments, and records the pledge. */
+    public void adopt(long generation, Pledge newPledge, long salt) {
+        if (kept.isEmpty()) {
+            long number = names(folder).stream().mapToLong(Name::number).max().orElse(0) + 1;
+            highestIndex = log.base().index();
+            Segment.Header header = new Segment.Header(group, salt, 0, highestIndex, newPledge);
+            kept.add(scope.own(Segment.create(folder, new Name(generation, number), header)));
+            pledge = newPledge;
+        }
+        List<Name> others = new ArrayList<>(names(folder).reversed());
+        kept.forEach(segment -> others.remove(segment.name()));
+        others.forEach(name -> folder.delete(name.toString()));
+        if (!damage.isEmpty()) {
+            folder.sync();
+            kept.getLast().settle();
+        }
+        if (!pledge.equals(newPledge)) {
+            kept.getLast().append(new Segment.Write(newPledge, commitIndex(), List.of()));
+            pledge = newPledge;
+        }
+    }
+
+    Disk folder() {
+        return folder;
+    }
+
+    List<Segment> segments() {
+        return kept;
+    }
+
+    long highestIndex() {
+        return highestIndex;
+    }
+
+    private void readFrom(Segment first, Collection<Name> later) {
+        highestIndex = first.header().highestIndex();
+        followsBase = highestIndex == log.base().index();
+        replay(first);
+        for (Name name : later) {
+            Segment previous = kept.getLast();
+            Segment segment = damage.isEmpty() && name.equals(previous.name().next()) ? open(name) : null;
+            if (segment == null || segment.header().previousBytes() != previous.bytes()) {
+                damage = damageAfter(previous);
+                break;
+            }
+            replay(segment);
+        }
+        // Entries that a later leader replaced must not be taken for the checkpoint's successors.
+        boolean mayBeReplaced = !damage.isEmpty()
+                && commitIndex < log.base().index()
+                && log.base().term() > 0;
+        if (!followsBase || mayBeReplaced) {
+            damage = damage.isEmpty() ? "the log ends before the checkpoint" : damage;
+            log.truncateAfter(log.base().index());
+            kept.clear();
+        } else if (damage.isEmpty()) {
+            kept.getLast().settle();
+        }
+    }
+
+    private void replay(Segment segment) {
+        kept.add(segment);
+        pledge = segment.header().pledge();
+        if (segment.replay(this::replay)) {
+            damage = damageAfter(segment);
+        }
+    }
+
+    private void replay(Segment.Write write) {
+        pledge = write.pledge();
+        commitIndex = Math.max(commitIndex, write.commitIndex());
+        for (Entry entry : write.entries()) {
+            highestIndex = Math.max(highestIndex, entry.index());
+            if (entry.index() <= log.base().index()) {
+                followsBase = entry.position().equals(log.base());
+                log.truncateAfter(log.base().index());
+            } else if (entry.index() <= log.lastIndex() + 1) {
+                log.put(entry);
+            } else {
+                followsBase = false;
+            }
+        }
+    }
+
+    private @Nullable Segment open(Name name) {
+        Segment segment = Segment.open(folder, name, group);
+        return segment == null ? null : scope.own(segment);
+    }
+
+    private static String damageAfter(Segment segment) {
+        return "the log is damaged after byte " + segment.bytes() + " of " + segment.name();
+    }
+
+    private static List<Name> names(Disk folder) {
+        return folder.list().stream()
+                .map(Name::parse)
+                .filter(Objects::nonNull)
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,239 @@
+package dev.vatline.log.file;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.platform.disk.Disk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Makes a log durable by group commit. One write and sync is under way at a time, away from the loop, and it carries
+ * all that was appended while the previous one ran.
+ */
+public final class LogWriter {
+    private static final int WRITE_BYTES = 2 << 20;
+    private static final int CACHED_ENTRIES = 1024;
+    private static final int WAITERS = 64;
+
+    private record Waiter(long index, Runnable task) {}
+
+    private final Scope scope;
+    private final Disk folder;
+    private final Log log;
+    private final LogTuning tuning;
+    private final RandomGenerator random;
+    private final Runnable onSynced;
+    private final ArrayDeque<Segment> segments;
+    private final ArrayDeque<Entry> unwritten = new ArrayDeque<>();
+    private final ArrayDeque<Entry> cached = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private Pledge pledge;
+    private boolean isPledgeSynced = true;
+    private long commitIndex;
+    private long highestIndex;
+    private long syncedIndex;
+    /** The index that will be synced when the write under way ends. */
+    private long writingIndex;
+
+    private long cachedBytes;
+    private long syncs;
+    private long writeStartNanos;
+    private long lastWriteNanos;
+    private boolean isWriting;
+    private boolean isSealed = true;
+
+    /** Takes over files that have been adopted. */
+    public LogWriter(Scope scope, LogFiles files, LogTuning tuning, RandomGenerator random, Runnable onSynced) {
+        this.scope = scope;
+        this.folder = files.folder();
+        this.log = files.log();
+        this.tuning = tuning;
+        this.random = random;
+        this.onSynced = onSynced;
+        this.segments = new ArrayDeque<>(files.segments());
+        this.pledge = files.pledge();
+        this.commitIndex = files.commitIndex();
+        this.highestIndex = files.highestIndex();
+        this.syncedIndex = log.lastIndex();
+    }
+
+    public Log log() {
+        return log;
+    }
+
+    public Pledge pledge() {
+        return pledge;
+    }
+
+    public boolean isPledgeSynced() {
+        return isPledgeSynced;
+    }
+
+    public long syncedIndex() {
+        return syncedIndex;
+    }
+
+    /** The entries up to here are committed, and synced on this replica. */
+    public long commitIndex() {
+        return commitIndex;
+    }
+
+    public long syncs() {
+        return syncs;
+    }
+
+    public long bytes() {
+        return segments.stream().mapToLong(Segment::bytes).sum();
+    }
+
+    /** How long the last write took, or how long the one under way has taken if that is longer. */
+    public long writeNanos() {
+        return Math.max(lastWriteNanos, unfinishedWriteNanos());
+    }
+
+    public long unfinishedWriteNanos() {
+        return isWriting ? scope.nowNanos() - writeStartNanos : 0;
+    }
+
+    /** Adds an entry in place of any at its index or after. Nothing is written until {@link #flush}. */
+    public void append(Entry entry) {
+        if (entry.index() <= commitIndex) {
+            throw new IllegalStateException("entry " + entry.index() + " is committed, and cannot be replaced");
+        }
+        if (entry.index() <= log.lastIndex()) {
+            waiters.clear();
+        }
+        log.put(entry);
+        syncedIndex = Math.min(syncedIndex, entry.index() - 1);
+        writingIndex = Math.min(writingIndex, entry.index() - 1);
+        while (!unwritten.isEmpty() && unwritten.getLast().index() >= entry.index()) {
+            unwritten.removeLast();
+        }
+        unwritten.add(entry);
+    }
+
+    public void setPledge(Pledge newPledge) {
+        if (!newPledge.equals(pledge)) {
+            pledge = newPledge;
+            isPledgeSynced = false;
+        }
+    }
+
+    /** Notes what the group has committed. It is recorded with the next write. */
+    public void committed(long index) {
+        commitIndex = Math.max(commitIndex, Math.min(index, syncedIndex));
+    }
+
+    /** Sends a packet once the log and the pledge, as they are now, have been synced. That may be at once, or never if
+     * entries are replaced first. */
+    public void afterSync(Runnable send) {
+        if (isSyncedThrough(log.lastIndex())) {
+            send.run();
+        } else if (waiters.size() < WAITERS) {
+            waiters.add(new Waiter(log.lastIndex(), send));
+        }
+    }
+
+    public void flush() {
+        if (!isWriting && !isSyncedThrough(log.lastIndex())) {
+            write();
+        }
+    }
+
+    /** Follows the last entries with an empty frame, so that damage to them cannot be taken for a torn write. */
+    public void sealIfIdle(long idleNanos) {
+        if (!isWriting && !isSealed && scope.nowNanos() - writeStartNanos >= idleNanos) {
+            write();
+        }
+    }
+
+    /** Deletes the oldest segments that hold nothing after {@code index}, while the log is longer than given. */
+    public void trim(long index, long keptBytes) {
+        while (segments.size() > 1 && bytes() - segments.getFirst().bytes() >= keptBytes) {
+            Segment oldest = segments.removeFirst();
+            long through = segments.getFirst().header().highestIndex();
+            if (through > index) {
+                segments.addFirst(oldest);
+                return;
+            }
+            log.forgetThrough(through);
+            scope.offload(() -> delete(oldest), () -> {});
+        }
+    }
+
+    private boolean isSyncedThrough(long index) {
+        return isPledgeSynced && syncedIndex >= index;
+    }
+
+    private void delete(Segment segment) {
+        scope.release(segment);
+        folder.delete(segment.name().toString());
+    }
+
+    private void write() {
+        List<Entry> entries = new ArrayList<>();
+        for (int bytes = 0; bytes < WRITE_BYTES && !unwritten.isEmpty(); ) {
+            entries.add(unwritten.remove());
+            bytes += Entry.OVERHEAD_BYTES + entries.getLast().length();
+        }
+        Segment.Write write = new Segment.Write(pledge, commitIndex, entries);
+
+        Supplier<Segment> target = nextTarget();
+        writingIndex = entries.isEmpty() ? syncedIndex : entries.getLast().index();
+        highestIndex = Math.max(highestIndex, writingIndex);
+        writeStartNanos = scope.nowNanos();
+        isWriting = true;
+        scope.compute(
+                () -> {
+                    Segment segment = target.get();
+                    segment.append(write);
+                    return segment;
+                },
+                segment -> written(segment, write));
+    }
+
+    /** The segment for the next write. A new one is made as part of the blocking work. */
+    private Supplier<Segment> nextTarget() {
+        Segment last = segments.getLast();
+        if (last.bytes() < tuning.segmentBytes()) {
+            return () -> last;
+        }
+        Segment.Header header =
+                new Segment.Header(last.header().group(), random.nextLong(), last.bytes(), highestIndex, pledge);
+        return () -> scope.own(Segment.create(folder, last.name().next(), header));
+    }
+
+    private void written(Segment segment, Segment.Write write) {
+        if (!segment.name().equals(segments.getLast().name())) {
+            segments.add(segment);
+        }
+        isWriting = false;
+        isSealed = write.entries().isEmpty();
+        isPledgeSynced = write.pledge().equals(pledge);
+        lastWriteNanos = scope.nowNanos() - writeStartNanos;
+        syncedIndex = writingIndex;
+
+        syncs++;
+        cache(write.entries());
+        while (!waiters.isEmpty() && isSyncedThrough(waiters.getFirst().index)) {
+            waiters.remove().task.run();
+        }
+        onSynced.run();
+        flush();
+    }
+
+    /** Recent payloads stay in the heap until they are likely to have been sent and applied. */
+    private void cache(List<Entry> entries) {
+        for (Entry entry : entries) {
+            cached.add(entry);
+            cachedBytes += entry.length();
+        }
+        while (cached.size() > CACHED_ENTRIES || cachedBytes > tuning.overlayBytes() / 4) {
+            Entry oldest = cached.remove();
+            cachedBytes -= oldest.length();
+            oldest.evict();
+        }
+    }
+}

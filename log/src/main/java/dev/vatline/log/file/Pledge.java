@@ -1,0 +1,26 @@
+package dev.vatline.log.file;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+
+/**
+ * What a replica must remember besides its entries.
+ *
+ * @param vote whom it voted for in this term, or -1
+ * @param isImpaired whether it started from an empty or damaged disk and has not caught up since
+ */
+public record Pledge(int term, int vote, boolean isImpaired) {
+    public static final Pledge BLANK = new Pledge(0, -1, true);
+
+    static Pledge decode(Decoder in) {
+        return new Pledge(in.count(), in.count() - 1, in.flag());
+    }
+
+    Encoder encode(Encoder out) {
+        return out.number(term).number(vote + 1L).flag(isImpaired);
+    }
+
+    public Pledge impaired(boolean impaired) {
+        return new Pledge(term, vote, impaired);
+    }
+}

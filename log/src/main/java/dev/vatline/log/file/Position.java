@@ -1,0 +1,40 @@
+package dev.vatline.log.file;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.MalformedException;
+
+/** Where an entry is in a log. Of two logs, the one whose last position compares higher is ahead. */
+public record Position(long index, int term) implements Comparable<Position> {
+    /** What comes before the first entry. MicroRaft takes index zero to mean that the members are not known. */
+    public static final Position ORIGIN = new Position(1, 0);
+
+    public static Position decode(Decoder in) {
+        return new Position(decodeIndex(in), in.count());
+    }
+
+    public static long decodeIndex(Decoder in) {
+        long index = in.number();
+        if (index < 0 || index >= 1L << 62) {
+            throw new MalformedException("an index of " + index + " is out of range");
+        }
+        return index;
+    }
+
+    public Encoder encode(Encoder out) {
+        return out.number(index).number(term);
+    }
+
+    public boolean isBehind(Position other) {
+        return compareTo(other) < 0;
+    }
+
+    public Position max(Position other) {
+        return isBehind(other) ? other : this;
+    }
+
+    @Override
+    public int compareTo(Position other) {
+        return term != other.term ? Integer.compare(term, other.term) : Long.compare(index, other.index);
+    }
+}

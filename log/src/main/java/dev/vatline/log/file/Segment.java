@@ -1,0 +1,166 @@
+package dev.vatline.log.file;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.platform.disk.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of a log: a header frame, then one frame for each sync. A frame is written only after the one before it has
+ * been synced, so only the last can be torn.
+ */
+final class Segment implements AutoCloseable {
+    /** No frame's body is longer. */
+    static final int FRAME_BYTES = 16 << 20;
+
+    private static final String MAGIC = "vatline log";
+    private static final int VERSION = 1;
+
+    /** A sync that changes a file's length must commit the file system's journal too, so zeros are written ahead. */
+    private static final byte[] ZEROS = new byte[256 << 10];
+
+    /**
+     * What a segment says of those before it.
+     *
+     * @param previousBytes where the frames of the previous segment end
+     * @param highestIndex no earlier segment has an entry above this
+     */
+    record Header(int group, long salt, long previousBytes, long highestIndex, Pledge pledge) {
+        byte[] encode() {
+            Encoder out = Frames.start(64).text(MAGIC).number(VERSION).number(group);
+            out.number(salt).number(previousBytes).number(highestIndex);
+            return Frames.finish(pledge.encode(out), 0, 0);
+        }
+    }
+
+    /** What one sync made durable. An entry replaces any earlier one at its index, and all after that. */
+    record Write(Pledge pledge, long commitIndex, List<Entry> entries) {}
+
+    private final Name name;
+    private final Disk.File file;
+    private final Header header;
+    private volatile long end;
+    private long lastFrameOffset;
+    private long filledBytes;
+
+    private Segment(Name name, Disk.File file, Header header) {
+        this.name = name;
+        this.file = file;
+        this.header = header;
+        this.end = header.encode().length;
+    }
+
+    static Segment create(Disk folder, Name name, Header header) {
+        folder.replace(name.toString(), header.encode());
+        return new Segment(name, folder.open(name.toString()), header);
+    }
+
+    /** Returns null if the header is damaged. */
+    static @Nullable Segment open(Disk folder, Name name, int group) {
+        Decoder in;
+        try (Disk.File file = folder.open(name.toString())) {
+            in = new Frames(file).bodyAt(0, 0);
+        }
+        if (in == null) {
+            return null;
+        }
+        if (!in.text().equals(MAGIC) || in.number() != VERSION || in.number() != group) {
+            throw unusable(name + " is not a log of group " + group + " in format " + VERSION);
+        }
+        Header header = new Header(group, in.number(), in.number(), in.number(), Pledge.decode(in));
+        return new Segment(name, folder.open(name.toString()), header);
+    }
+
+    Name name() {
+        return name;
+    }
+
+    Header header() {
+        return header;
+    }
+
+    /** Where its frames end. */
+    long bytes() {
+        return end;
+    }
+
+    /** Reads the frames up to the first that is not whole, and returns whether that one is damaged rather than torn. */
+    boolean replay(Consumer<Write> reader) {
+        Frames frames = new Frames(file);
+        for (Decoder in = frames.bodyAt(header.salt, end); in != null; in = frames.bodyAt(header.salt, end)) {
+            long next = end + Frames.HEADER_BYTES + in.remaining();
+            reader.accept(decode(in, next));
+            lastFrameOffset = end;
+            end = next;
+        }
+        return frames.hasFrameAfter(header.salt, end);
+    }
+
+    /**
+     * Cuts off what {@link #replay} did not reach, and makes the rest durable. The last frame is written again, because
+     * after a failed sync it can be read from the cache although the disk lacks it.
+     */
+    void settle() {
+        byte[] last = file.read(lastFrameOffset, (int) (end - lastFrameOffset));
+        file.truncate(end);
+        file.write(lastFrameOffset, last, last.length);
+        file.sync();
+    }
+
+    void append(Write write) {
+        List<Entry> entries = write.entries;
+        int bodyBytes = 32;
+        for (Entry entry : entries) {
+            bodyBytes += Entry.OVERHEAD_BYTES + entry.length();
+        }
+        Encoder out = write.pledge.encode(Frames.start(bodyBytes)).number(write.commitIndex);
+        for (Entry entry : entries) {
+            entry.encode(out.number(entry.index()));
+            entry.place(this, (int) end + out.size() - entry.length());
+        }
+        byte[] frame = Frames.finish(out, header.salt, end);
+        file.write(end, frame, frame.length);
+        long newEnd = end + frame.length;
+        end = newEnd;
+        if (end > filledBytes && frame.length < ZEROS.length / 8) {
+            int zeros = (int) Math.min(end, ZEROS.length);
+            file.write(end, ZEROS, zeros);
+            filledBytes = end + zeros;
+        }
+        file.sync();
+    }
+
+    /** Reads a payload back. A fault is reported as a failed disk, so that the log is opened and checked anew. */
+    byte[] read(int offset, int length, int checksum) {
+        byte[] payload = file.read(offset, length);
+        if (payload.length != length || Frames.checksum(payload, 0, length) != checksum) {
+            throw unusable(name + " is damaged at byte " + offset);
+        }
+        return payload;
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+
+    private Write decode(Decoder in, long frameEnd) {
+        Write write = new Write(Pledge.decode(in), in.number(), new ArrayList<>());
+        while (in.remaining() > 0) {
+            Entry entry = Entry.decode(in.number(), in);
+            entry.place(this, (int) frameEnd - in.remaining() - entry.length());
+            entry.evict();
+            write.entries.add(entry);
+        }
+        return write;
+    }
+
+    private static UncheckedIOException unusable(String message) {
+        return new UncheckedIOException(message, new IOException(message));
+    }
+}

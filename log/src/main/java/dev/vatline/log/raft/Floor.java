@@ -1,0 +1,59 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Message.Answer;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position below which a replica neither stands nor votes: the best log that it saw at the gate. The end of that
+ * log may never have committed, and may since have been lost. So a replica that finds no leader asks everybody again,
+ * and lowers its floor to what they have now, but never below what it knows to have committed.
+ */
+public final class Floor {
+    private static final int PATIENCE_TICKS = 20;
+
+    private Position position = Position.ORIGIN;
+    private Position committed = Position.ORIGIN;
+    private @Nullable Gate again;
+    private int strandedTicks;
+
+    public boolean isAbove(Position other) {
+        return other.isBehind(position);
+    }
+
+    public void raiseTo(Gate gate) {
+        committed = committed.max(gate.committed());
+        position = position.max(gate.floor());
+    }
+
+    /** For an operator's override. */
+    public void remove() {
+        position = Position.ORIGIN;
+        committed = Position.ORIGIN;
+        again = null;
+    }
+
+    /** A replica is stranded while it is below the floor and has no leader. */
+    public void tick(boolean isStranded, Supplier<Gate> newGate, List<Integer> wanted) {
+        strandedTicks = isStranded ? Math.min(strandedTicks + 1, PATIENCE_TICKS) : 0;
+        if (strandedTicks < PATIENCE_TICKS) {
+            again = null;
+            return;
+        }
+        again = again == null ? newGate.get() : again;
+        again.ask(wanted);
+    }
+
+    public void receive(int member, Answer answer) {
+        if (again != null) {
+            again.receive(member, answer);
+            if (again.isOpen()) {
+                position = committed.max(again.floor());
+                again = null;
+                strandedTicks = 0;
+            }
+        }
+    }
+}

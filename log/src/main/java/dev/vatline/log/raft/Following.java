@@ -1,0 +1,90 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.log.Replica;
+import dev.vatline.log.file.LogWriter;
+import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Message.Append;
+import dev.vatline.log.raft.Message.Appended;
+import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.Store;
+import java.util.function.BooleanSupplier;
+
+/** A follower's answers to its leader: one for each sync, and one for each heartbeat even while the disk is slow. */
+public final class Following {
+    private final Consensus consensus;
+    private final LogWriter writer;
+    private final Store store;
+    private final Peers peers;
+    private final BooleanSupplier canLead;
+    private int leader = Replica.NOBODY;
+    private int term;
+    private int epoch;
+    private long matchedIndex;
+    private long reportedIndex;
+    private boolean isAnswerDue;
+    private boolean hasHeard;
+
+    public Following(Consensus consensus, LogWriter writer, Store store, Peers peers, BooleanSupplier canLead) {
+        this.consensus = consensus;
+        this.writer = writer;
+        this.store = store;
+        this.peers = peers;
+        this.canLead = canLead;
+    }
+
+    public void receive(int member, Append append) {
+        if (append.term() >= consensus.term()) {
+            requireSameHistory(append.previous());
+        }
+        long matched = consensus.append(member, append);
+        if (matched == 0) {
+            long index = append.previous().index();
+            long lastIndex = writer.log().lastIndex();
+            long suggested = lastIndex < index ? lastIndex : consensus.commitIndex();
+            // The sender of an old append may lead again by now, and must not take this for news of the log.
+            int echoed = append.term() == consensus.term() ? append.epoch() : 0;
+            peers.send(member, new Mismatch(consensus.term(), echoed, index, suggested));
+            return;
+        }
+        if (append.term() != term) {
+            leader = member;
+            term = append.term();
+            matchedIndex = 0;
+            reportedIndex = 0;
+        }
+        epoch = append.epoch();
+        matchedIndex = Math.max(matchedIndex, matched);
+        isAnswerDue |= append.entries().isEmpty();
+        hasHeard = true;
+    }
+
+    public void tick() {
+        isAnswerDue |= hasHeard;
+    }
+
+    /** While the store is full nothing more is acknowledged, which slows the leader to the speed of checkpoints. */
+    public void answer() {
+        if (term != consensus.term() || leader == Replica.NOBODY || !writer.isPledgeSynced()) {
+            return;
+        }
+        long syncedIndex = store.isFull() ? reportedIndex : Math.min(matchedIndex, writer.syncedIndex());
+        if (isAnswerDue || syncedIndex > reportedIndex) {
+            reportedIndex = syncedIndex;
+            isAnswerDue = false;
+            hasHeard = false;
+            peers.send(leader, new Appended(term, epoch, matchedIndex, syncedIndex, canLead.getAsBoolean()));
+        }
+    }
+
+    /** Raft takes for granted that a leader has every commit. After an operator has overridden a gate, it may not. */
+    private void requireSameHistory(Position previous) {
+        Position committed = writer.log().position(consensus.commitIndex());
+        boolean differs = previous.index() == committed.index()
+                ? previous.term() != committed.term()
+                : previous.index() < committed.index() && previous.term() > committed.term();
+        if (differs) {
+            throw new DamageException("the group went on without entries that this replica had as committed");
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.log.file.Pledge;
+import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Message.Answer;
+import dev.vatline.log.raft.Message.Ask;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a restarted replica out of its group until it knows the most that it could have forgotten. An old disk looks
+ * like any other, so every restart is suspect. Whatever this replica acknowledged or voted for, some other voter has
+ * too: so it asks them all, takes their highest term with its vote spent, and then backs no log behind their best.
+ */
+public final class Gate {
+    private static final int STRANGERS = 16;
+
+    private final int self;
+    private final Answer own;
+    private final Peers peers;
+    private final NavigableMap<Integer, Answer> answers = new TreeMap<>();
+    private final NavigableSet<Integer> strangers = new TreeSet<>();
+    private List<Integer> wanted = List.of();
+
+    /** @param own what this replica has, with a nonce that it has never used */
+    public Gate(int self, Answer own, Peers peers) {
+        this.self = self;
+        this.own = own;
+        this.peers = peers;
+    }
+
+    /** Asks the voters, and any others who may know that the voters have changed. */
+    public void ask(List<Integer> wantedMembers) {
+        wanted = wantedMembers;
+        NavigableSet<Integer> asked = new TreeSet<>(required());
+        asked.addAll(wanted);
+        asked.addAll(strangers);
+        asked.remove(self);
+
+        asked.forEach(member -> peers.send(member, new Ask(own.nonce())));
+    }
+
+    public void receive(int member, Message message) {
+        if (message instanceof Answer answer) {
+            if (answer.nonce() == own.nonce()) {
+                answers.put(member, answer);
+            }
+            return;
+        }
+        if (message instanceof Ask ask) {
+            peers.send(member, own.withNonce(ask.nonce()));
+        }
+        if (!answers.containsKey(member) && strangers.size() < STRANGERS && strangers.add(member)) {
+            peers.send(member, new Ask(own.nonce()));
+        }
+    }
+
+    public boolean isOpen() {
+        return awaited().isEmpty() && !mayHaveLostCommits();
+    }
+
+    /** The members whose answers are missing. A replica with no vote can have broken no promise. */
+    public List<Integer> awaited() {
+        boolean hasNoVote = answers.values().stream()
+                .anyMatch(answer -> answer.isLeader()
+                        && !answer.members().voters().contains(self)
+                        && !answer.settledVoters().contains(self));
+        return hasNoVote
+                ? List.of()
+                : required().stream()
+                        .filter(member -> !answers.containsKey(member))
+                        .toList();
+    }
+
+    public boolean hasAnswers() {
+        return !answers.isEmpty();
+    }
+
+    /** Why it is not open, for an operator. */
+    public String problem() {
+        String risk = " Overriding the gate resumes service, and loses any commits that ";
+        if (!awaited().isEmpty()) {
+            return "it has restarted, and cannot know that its disk is current until members " + awaited() + " answer."
+                    + risk + "only they and a lost disk had.";
+        }
+        return "members " + impaired() + " of " + best().members().voters()
+                + " have empty or damaged disks, so the others may lack commits." + risk + "only they had.";
+    }
+
+    /** The best log that a voter has. A learner may have more, but nothing commits there, and it cannot lead. */
+    Position floor() {
+        return best().members().voters().stream()
+                .map(this::answerOf)
+                .filter(Objects::nonNull)
+                .map(Answer::last)
+                .reduce(committed(), Position::max);
+    }
+
+    Position committed() {
+        return everyone().map(Answer::committed).reduce(Position.ORIGIN, Position::max);
+    }
+
+    /** What the replica must record before it takes part. */
+    public Pledge pledge(Pledge found) {
+        int term = everyone().mapToInt(Answer::term).max().orElseThrow();
+        int vote = term == found.term() && found.vote() >= 0 ? found.vote() : self;
+        return new Pledge(term, vote, own.isImpaired());
+    }
+
+    /**
+     * A change of members that this replica has not seen may yet be undone, so then the old voters count too. And the
+     * group may have left all of these behind, so unless a leader has answered, so do those that the node names.
+     */
+    private Set<Integer> required() {
+        Answer best = best();
+        Set<Integer> required = new TreeSet<>(best.members().voters());
+        if (best.members().index() != own.members().index()) {
+            required.addAll(best.settledVoters());
+        }
+        if (everyone().noneMatch(Answer::isLeader)) {
+            required.addAll(wanted);
+        }
+        required.remove(self);
+        return required;
+    }
+
+    /** Whether enough disks were lost to have held a commit alone. A leader has every commit. */
+    private boolean mayHaveLostCommits() {
+        boolean hasHistory = everyone()
+                .anyMatch(answer -> answer.isDamaged() || answer.last().term() > 0);
+        return hasHistory
+                && everyone().noneMatch(Answer::isLeader)
+                && impaired().size() >= best().members().commitQuorum();
+    }
+
+    private List<Integer> impaired() {
+        return best().members().voters().stream()
+                .filter(member -> {
+                    Answer answer = answerOf(member);
+                    return answer != null && answer.isImpaired();
+                })
+                .toList();
+    }
+
+    private @Nullable Answer answerOf(int member) {
+        return member == self ? own : answers.get(member);
+    }
+
+    private Answer best() {
+        return everyone()
+                .max(Comparator.comparing(Answer::last).thenComparing(Answer::isLeader))
+                .orElseThrow();
+    }
+
+    private Stream<Answer> everyone() {
+        return Stream.concat(Stream.of(own), answers.values().stream());
+    }
+}

@@ -1,0 +1,77 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.log.file.Entry;
+import dev.vatline.log.file.Members;
+import dev.vatline.log.file.Position;
+import java.util.List;
+
+/** What the replicas of one group say to each other. {@link Packets} is their binary form. */
+public sealed interface Message {
+    /** The messages of an election. */
+    sealed interface Election extends Message {}
+
+    /** How a candidate is asking. */
+    enum Round {
+        /** Whether it would win, before it disturbs anybody's term. */
+        POLL,
+        VOTE,
+        /** A vote that its leader asked for, so nobody should wait for that leader to fall silent. */
+        HANDOVER
+    }
+
+    /**
+     * Entries that follow {@code previous}, or none as a heartbeat.
+     *
+     * @param epoch grows each time that the leader backs up, so that it can ignore older answers
+     */
+    record Append(int term, int epoch, Position previous, long commitIndex, List<Entry> entries) implements Message {}
+
+    /**
+     * A follower's log is the leader's up to {@code matchedIndex}, and durable up to {@code syncedIndex}.
+     *
+     * @param canLead whether it would take over if it were asked
+     */
+    record Appended(int term, int epoch, long matchedIndex, long syncedIndex, boolean canLead) implements Message {}
+
+    /** A follower lacks the entry at {@code index}, and suggests where the leader should try next. */
+    record Mismatch(int term, int epoch, long index, long suggestedIndex) implements Message {}
+
+    record Canvass(int term, Round round, Position last) implements Election {}
+
+    record Ballot(int term, boolean isPoll, boolean isGranted) implements Election {}
+
+    /** Tells a follower that has all of the log to stand now. */
+    record TakeOver(int term, Position last) implements Election {}
+
+    /** A replica at the gate asks what a peer has. */
+    record Ask(long nonce) implements Message {}
+
+    /**
+     * What a replica has on its disk.
+     *
+     * @param isDamaged whether it found damage, as opposed to an empty disk
+     * @param members the latest in its log
+     * @param settledVoters the latest that it knows to be committed
+     */
+    record Answer(
+            long nonce,
+            int term,
+            Position last,
+            Position committed,
+            boolean isLeader,
+            boolean isImpaired,
+            boolean isDamaged,
+            Members members,
+            List<Integer> settledVoters)
+            implements Message {
+        Answer withNonce(long other) {
+            return new Answer(other, term, last, committed, isLeader, isImpaired, isDamaged, members, settledVoters);
+        }
+    }
+
+    /** A numbered piece of a snapshot. A batch of rows ends with each {@code endsBatch}, and an empty one ends all. */
+    record SnapshotPart(int term, int epoch, long number, boolean endsBatch, byte[] bytes) implements Message {}
+
+    /** How many pieces a follower has taken. None, after some, means that it has lost the transfer. */
+    record SnapshotProgress(int term, int epoch, long taken) implements Message {}
+}

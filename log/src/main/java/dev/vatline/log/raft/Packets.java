@@ -1,0 +1,153 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.log.file.Entry;
+import dev.vatline.log.file.Members;
+import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Message.Answer;
+import dev.vatline.log.raft.Message.Append;
+import dev.vatline.log.raft.Message.Appended;
+import dev.vatline.log.raft.Message.Ask;
+import dev.vatline.log.raft.Message.Ballot;
+import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.raft.Message.Round;
+import dev.vatline.log.raft.Message.SnapshotPart;
+import dev.vatline.log.raft.Message.SnapshotProgress;
+import dev.vatline.log.raft.Message.TakeOver;
+import java.util.ArrayList;
+
+/** The binary form of a {@link Message}. Its first byte has the format's version above the kind of message. */
+public final class Packets {
+    private static final int VERSION = 1;
+
+    private Packets() {}
+
+    public static byte[] encode(Message message) {
+        Encoder out = switch (message) {
+            case Append append -> encode(append);
+            case Appended(int term, int epoch, long matched, long synced, boolean canLead) ->
+                start(1).number(term)
+                        .number(epoch)
+                        .number(matched)
+                        .number(synced)
+                        .flag(canLead);
+            case Mismatch(int term, int epoch, long index, long suggested) ->
+                start(2).number(term).number(epoch).number(index).number(suggested);
+            case Canvass(int term, Round round, Position last) ->
+                last.encode(start(3).number(term).tag(tag(round)));
+            case Ballot(int term, boolean isPoll, boolean isGranted) ->
+                start(4).number(term).flag(isPoll).flag(isGranted);
+            case TakeOver(int term, Position last) -> last.encode(start(5).number(term));
+            case Ask(long nonce) -> start(6).number(nonce);
+            case Answer answer -> encode(answer);
+            case SnapshotPart(int term, int epoch, long number, boolean endsBatch, byte[] bytes) ->
+                start(8).number(term)
+                        .number(epoch)
+                        .number(number)
+                        .flag(endsBatch)
+                        .bytes(bytes);
+            case SnapshotProgress(int term, int epoch, long taken) ->
+                start(9).number(term).number(epoch).number(taken);
+        };
+        return out.finish();
+    }
+
+    /**
+     * Reads a whole packet.
+     *
+     * @throws MalformedException if it is anything but one message
+     */
+    public static Message decode(byte[] packet) {
+        return Decoder.whole(packet, Packets::decode);
+    }
+
+    private static Message decode(Decoder in) {
+        int first = in.tag();
+        if (first >> 4 != VERSION) {
+            throw new MalformedException("a replica's packet is in format " + (first >> 4) + ", not " + VERSION);
+        }
+        return switch (first & 0xF) {
+            case 0 -> decodeAppend(in);
+            case 1 -> new Appended(in.count(), in.count(), index(in), index(in), in.flag());
+            case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
+            case 3 -> new Canvass(in.count(), round(in.below(3)), Position.decode(in));
+            case 4 -> new Ballot(in.count(), in.flag(), in.flag());
+            case 5 -> new TakeOver(in.count(), Position.decode(in));
+            case 6 -> new Ask(in.number());
+            case 7 -> decodeAnswer(in);
+            case 8 -> new SnapshotPart(in.count(), in.count(), index(in), in.flag(), in.bytes());
+            case 9 -> new SnapshotProgress(in.count(), in.count(), index(in));
+            default -> throw Decoder.unknown("replica's packet", first);
+        };
+    }
+
+    private static Encoder encode(Append append) {
+        int bytes = 64;
+        for (Entry entry : append.entries()) {
+            bytes += Entry.OVERHEAD_BYTES + entry.length();
+        }
+        Encoder out = new Encoder(bytes).tag(VERSION << 4).number(append.term()).number(append.epoch());
+        append.previous().encode(out).number(append.commitIndex());
+        append.entries().forEach(entry -> entry.encode(out));
+        return out;
+    }
+
+    private static Append decodeAppend(Decoder in) {
+        Append append = new Append(in.count(), in.count(), Position.decode(in), index(in), new ArrayList<>());
+        for (Position last = append.previous(); in.remaining() > 0; ) {
+            Entry entry = Entry.decode(last.index() + 1, in);
+            if (entry.term() < last.term() || entry.term() > append.term()) {
+                throw new MalformedException("the term of entry " + entry.index() + " is out of order");
+            }
+            append.entries().add(entry);
+            last = entry.position();
+        }
+        return append;
+    }
+
+    private static Encoder encode(Answer answer) {
+        Encoder out = answer.last().encode(start(7).number(answer.nonce()).number(answer.term()));
+        answer.committed()
+                .encode(out)
+                .flag(answer.isLeader())
+                .flag(answer.isImpaired())
+                .flag(answer.isDamaged());
+        return answer.members().encode(out).list(answer.settledVoters(), (member, to) -> to.number(member));
+    }
+
+    private static Answer decodeAnswer(Decoder in) {
+        return new Answer(
+                in.number(),
+                in.count(),
+                Position.decode(in),
+                Position.decode(in),
+                in.flag(),
+                in.flag(),
+                in.flag(),
+                Members.decode(in),
+                in.list(Decoder::count));
+    }
+
+    private static Encoder start(int kind) {
+        return new Encoder(48).tag(VERSION << 4 | kind);
+    }
+
+    private static long index(Decoder in) {
+        return Position.decodeIndex(in);
+    }
+
+    private static int tag(Round round) {
+        return switch (round) {
+            case POLL -> 0;
+            case VOTE -> 1;
+            case HANDOVER -> 2;
+        };
+    }
+
+    private static Round round(int tag) {
+        return tag == 0 ? Round.POLL : tag == 1 ? Round.VOTE : Round.HANDOVER;
+    }
+}

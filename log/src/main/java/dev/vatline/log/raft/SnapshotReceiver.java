@@ -1,0 +1,159 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Message.SnapshotPart;
+import dev.vatline.log.raft.Message.SnapshotProgress;
+import dev.vatline.log.store.Batch;
+import dev.vatline.log.store.Checkpoint;
+import dev.vatline.log.store.Mark;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a leader's snapshot into a checkpoint of its own, a batch at a time. The replica's rows are not touched. */
+public final class SnapshotReceiver {
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** Where snapshots go. */
+    public interface Destination {
+        /** A number that no checkpoint has. */
+        long newGeneration();
+
+        /** Blocks. */
+        Checkpoint open(long generation);
+
+        /** Blocks. */
+        void delete(long generation);
+
+        /** Replaces the replica's rows and log with a finished snapshot, and returns false if it is no longer needed. */
+        boolean install(long generation, Mark mark);
+    }
+
+    private record Written(byte[] key, byte @Nullable [] value) implements Checkpoint.Change {}
+
+    private final Scope scope;
+    private final Peers peers;
+    private final Destination destination;
+    private @Nullable Transfer transfer;
+
+    public SnapshotReceiver(Scope scope, Peers peers, Destination destination) {
+        this.scope = scope;
+        this.peers = peers;
+        this.destination = destination;
+    }
+
+    /** Takes a part from the leader of the replica's current term. */
+    public void receive(int leader, SnapshotPart part) {
+        if (transfer != null && (part.term() != transfer.term || part.epoch() > transfer.epoch)) {
+            abandon();
+        }
+        if (transfer == null && part.number() == 0) {
+            transfer = new Transfer(leader, part.term(), part.epoch());
+        }
+        if (transfer != null && part.epoch() == transfer.epoch) {
+            transfer.receive(part);
+        } else {
+            peers.send(leader, new SnapshotProgress(part.term(), part.epoch(), 0));
+        }
+    }
+
+    public void tick(int term) {
+        if (transfer != null && (term != transfer.term || scope.nowNanos() - transfer.heardNanos > PATIENCE_NANOS)) {
+            abandon();
+        }
+    }
+
+    private void abandon() {
+        Transfer abandoned = Objects.requireNonNull(transfer);
+        transfer = null;
+        abandoned.discard();
+    }
+
+    private final class Transfer {
+        final int leader;
+        final int term;
+        final int epoch;
+        final long generation = destination.newGeneration();
+        long heardNanos;
+        private List<byte[]> parts = new ArrayList<>();
+        private @Nullable Checkpoint checkpoint;
+        private long taken;
+        private boolean isWriting;
+        private boolean isDiscarded;
+
+        Transfer(int leader, int term, int epoch) {
+            this.leader = leader;
+            this.term = term;
+            this.epoch = epoch;
+        }
+
+        void receive(SnapshotPart part) {
+            heardNanos = scope.nowNanos();
+            if (isWriting) {
+                return;
+            }
+            if (part.number() != taken) {
+                report();
+            } else if (part.bytes().length == 0) {
+                finish();
+            } else {
+                parts.add(part.bytes());
+                taken++;
+                if (part.endsBatch()) {
+                    write();
+                } else {
+                    report();
+                }
+            }
+        }
+
+        void discard() {
+            isDiscarded = true;
+            Checkpoint written = checkpoint;
+            if (!isWriting && written != null) {
+                scope.offload(
+                        () -> {
+                            scope.release(written);
+                            destination.delete(generation);
+                        },
+                        () -> {});
+            }
+        }
+
+        private void write() {
+            List<byte[]> batch = parts;
+            Checkpoint existing = checkpoint;
+            parts = new ArrayList<>();
+            isWriting = true;
+            scope.compute(() -> write(batch, existing != null ? existing : destination.open(generation)), written -> {
+                checkpoint = written;
+                isWriting = false;
+                if (isDiscarded) {
+                    discard();
+                } else {
+                    report();
+                }
+            });
+        }
+
+        private static Checkpoint write(List<byte[]> batch, Checkpoint checkpoint) {
+            List<Written> rows = new ArrayList<>();
+            Batch.read(batch, (key, value, _) -> rows.add(new Written(key, value)));
+            checkpoint.write(rows);
+            return checkpoint;
+        }
+
+        private void finish() {
+            Mark mark = checkpoint == null ? null : Mark.of(checkpoint);
+            if (mark == null || !destination.install(generation, mark)) {
+                abandon();
+            }
+        }
+
+        private void report() {
+            peers.send(leader, new SnapshotProgress(term, epoch, taken));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.vatline.log.store;
+
+import dev.vatline.log.file.Entry;
+import dev.vatline.log.file.Log;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies committed batches to the store of a replica that does not lead, a slice at a time. */
+public final class Applier {
+    private static final int SLICE_BYTES = 256 << 10;
+
+    private final Log log;
+    private final Store store;
+
+    /** The last entry after which no batch was unfinished. */
+    private long appliedIndex;
+
+    private long seenIndex;
+
+    public Applier(Log log, Store store) {
+        this.log = log;
+        this.store = store;
+        rollBack();
+    }
+
+    public long seenIndex() {
+        return seenIndex;
+    }
+
+    /** Starts again from the checkpoint. */
+    public void rollBack() {
+        appliedIndex = store.rollBack();
+        seenIndex = appliedIndex;
+    }
+
+    /** Applies some entries, and returns whether more could be applied at once. */
+    public boolean apply(long commitIndex) {
+        for (long bytes = 0; ; ) {
+            if (store.shouldFreeze() && appliedIndex > store.checkpointIndex()) {
+                store.freeze(log.position(appliedIndex), log.membersAt(appliedIndex));
+            }
+            if (seenIndex >= commitIndex || store.isFull()) {
+                return false;
+            }
+            if (bytes >= SLICE_BYTES) {
+                return true;
+            }
+            Entry entry = log.entry(++seenIndex);
+            bytes += Entry.OVERHEAD_BYTES + entry.length();
+            switch (entry.kind()) {
+                case PART -> {}
+                case BATCH -> applyBatch();
+                case TERM, MEMBERS -> {
+                    store.logged(0);
+                    appliedIndex = seenIndex;
+                }
+            }
+        }
+    }
+
+    private void applyBatch() {
+        List<byte[]> parts = new ArrayList<>();
+        for (long index = appliedIndex + 1; index <= seenIndex; index++) {
+            parts.add(log.entry(index).payload());
+            store.logged(parts.getLast().length);
+        }
+        Batch.read(parts, store::write);
+        appliedIndex = seenIndex;
+    }
+}

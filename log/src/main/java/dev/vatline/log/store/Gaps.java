@@ -1,0 +1,40 @@
+package dev.vatline.log.store;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each space, a range of keys that a scan found empty. A queue that is always scanned from its start would
+ * otherwise step again over every row that it has deleted since the last compaction.
+ */
+final class Gaps {
+    private record Gap(byte[] from, byte[] to) {
+        boolean contains(byte[] key) {
+            return Arrays.compareUnsigned(key, from) >= 0 && Arrays.compareUnsigned(key, to) < 0;
+        }
+    }
+
+    private final @Nullable Gap[] gaps = new Gap[256];
+
+    /** The lowest key from {@code from} on that could have a row. */
+    byte[] skip(byte[] from) {
+        Gap gap = gaps[from[0] & 0xFF];
+        return gap != null && gap.contains(from) ? gap.to : from;
+    }
+
+    /** Notes that there is no row with {@code from <= key < to}. */
+    void found(byte[] from, byte[] to) {
+        gaps[from[0] & 0xFF] = new Gap(from, to);
+    }
+
+    void written(byte[] key) {
+        Gap gap = gaps[key[0] & 0xFF];
+        if (gap != null && gap.contains(key)) {
+            found(gap.from, key);
+        }
+    }
+
+    void clear() {
+        Arrays.fill(gaps, null);
+    }
+}

@@ -1,0 +1,104 @@
+package dev.vatline.log.store;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that changed between two checkpoints. A space is put in order only if somebody scans it. */
+final class Layer {
+    /** A cell, its two arrays' headers, and its places in a hash table and perhaps a tree. */
+    private static final int CELL_BYTES = 128;
+
+    private static final class Space {
+        final HashMap<Cell, Cell> cells = new HashMap<>();
+
+        @Nullable
+        TreeSet<Cell> ordered;
+    }
+
+    private final @Nullable Space[] spaces = new Space[256];
+    private long heapBytes;
+    private boolean hasDeletions;
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    boolean hasDeletions() {
+        return hasDeletions;
+    }
+
+    boolean hasSpace(int number) {
+        Space space = spaces[number];
+        return space != null && !space.cells.isEmpty();
+    }
+
+    @Nullable
+    Cell find(Cell probe) {
+        Space space = spaces[probe.space()];
+        return space == null ? null : space.cells.get(probe);
+    }
+
+    /** @param isAbsentBeneath whether the layers beneath are known to lack the row, unless this one has deleted it */
+    void write(Cell change, byte @Nullable [] value, boolean isAbsentBeneath) {
+        Space space = space(change.space());
+        Cell cell = space.cells.putIfAbsent(change, change);
+        if (cell == null) {
+            cell = change;
+            cell.isFresh = isAbsentBeneath;
+            if (space.ordered != null) {
+                space.ordered.add(cell);
+            }
+        } else {
+            heapBytes -= bytesOf(cell);
+        }
+        cell.value = value;
+        if (value == null && cell.isFresh) {
+            space.cells.remove(cell);
+            if (space.ordered != null) {
+                space.ordered.remove(cell);
+            }
+        } else {
+            heapBytes += bytesOf(cell);
+            hasDeletions |= value == null;
+        }
+    }
+
+    Iterator<Cell> scan(byte[] from, byte[] to, boolean descending) {
+        Space space = space(from[0] & 0xFF);
+        if (space.ordered == null) {
+            space.ordered = new TreeSet<>(space.cells.keySet());
+        }
+        NavigableSet<Cell> range = space.ordered.subSet(new Cell(from), true, new Cell(to), false);
+        return descending ? range.descendingIterator() : range.iterator();
+    }
+
+    /** Adds every cell, in order. Another thread may call this once the layer is no longer written. */
+    void addSortedTo(List<Cell> all) {
+        for (Space space : spaces) {
+            if (space != null) {
+                Cell[] cells = space.cells.values().toArray(Cell[]::new);
+                Arrays.sort(cells);
+                Collections.addAll(all, cells);
+            }
+        }
+    }
+
+    private Space space(int number) {
+        Space space = spaces[number];
+        if (space == null) {
+            space = new Space();
+            spaces[number] = space;
+        }
+        return space;
+    }
+
+    private static long bytesOf(Cell cell) {
+        return (long) CELL_BYTES + cell.key().length + (cell.value == null ? 0 : cell.value.length);
+    }
+}

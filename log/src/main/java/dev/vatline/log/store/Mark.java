@@ -1,0 +1,50 @@
+package dev.vatline.log.store;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.log.file.Members;
+import dev.vatline.log.file.Position;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a checkpoint says of itself. It is the row with the empty key, so it changes with the other rows in one step.
+ *
+ * @param position the last entry whose writes it holds
+ * @param spaces those in which it may have rows
+ */
+public record Mark(Position position, Members members, BitSet spaces) {
+    static final byte[] KEY = {};
+
+    private static final int VERSION = 1;
+
+    /** The mark of a replica that has no checkpoint yet. */
+    public static Mark origin(List<Integer> founders) {
+        return new Mark(Position.ORIGIN, Members.founders(founders), new BitSet());
+    }
+
+    /** Returns null if the checkpoint is empty. */
+    public static @Nullable Mark of(Checkpoint checkpoint) {
+        byte[] bytes = checkpoint.get(KEY);
+        if (bytes == null) {
+            return null;
+        }
+        Decoder in = new Decoder(bytes);
+        long version = in.number();
+        if (version != VERSION) {
+            String message = "the checkpoint is in format " + version + ", and this release reads format " + VERSION;
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+        return new Mark(Position.decode(in), Members.decode(in), BitSet.valueOf(in.bytes()));
+    }
+
+    Cell toCell() {
+        Cell cell = new Cell(KEY);
+        Encoder out = members.encode(position.encode(new Encoder().number(VERSION)));
+        cell.value = out.bytes(spaces.toByteArray()).finish();
+        return cell;
+    }
+}

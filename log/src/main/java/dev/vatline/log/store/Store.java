@@ -1,0 +1,185 @@
+package dev.vatline.log.store;
+
+import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.file.Members;
+import dev.vatline.log.file.Position;
+import dev.vatline.log.file.Scope;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's rows, in up to three layers: the one being written, a frozen one on its way to the checkpoint, and the
+ * checkpoint. A leader writes here before its batches commit, so a frozen layer is saved only once they have.
+ */
+public final class Store {
+    /** What an entry costs to keep and to replay, counted as bytes of log. */
+    private static final int ENTRY_BYTES = 512;
+
+    /** Deleted rows leave the disk within about this time, also when little else is written. */
+    private static final long DELETION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private record Frozen(Layer layer, Mark mark) {}
+
+    private final Scope scope;
+    private final Supplier<Checkpoint> opener;
+    private final LogTuning tuning;
+    private final Runnable onSaved;
+    private final Gaps gaps = new Gaps();
+    private Layer active = new Layer();
+    private @Nullable Frozen frozen;
+    private @Nullable Checkpoint checkpoint;
+    private Mark mark;
+    private long loggedBytes;
+    private long frozenNanos;
+    private boolean isSaving;
+
+    /** @param opener makes the checkpoint when it is first needed, if there is none; it may block */
+    public Store(
+            Scope scope,
+            @Nullable Checkpoint checkpoint,
+            Mark mark,
+            Supplier<Checkpoint> opener,
+            LogTuning tuning,
+            Runnable onSaved) {
+        this.scope = scope;
+        this.checkpoint = checkpoint;
+        this.mark = mark;
+        this.opener = opener;
+        this.tuning = tuning;
+        this.onSaved = onSaved;
+        this.frozenNanos = scope.nowNanos();
+    }
+
+    public @Nullable Checkpoint checkpoint() {
+        return checkpoint;
+    }
+
+    /** The last entry that the checkpoint is known to hold. */
+    public long checkpointIndex() {
+        return mark.position().index();
+    }
+
+    public byte @Nullable [] get(byte[] key) {
+        Cell probe = new Cell(key);
+        Cell cell = active.find(probe);
+        if (cell == null && frozen != null) {
+            cell = frozen.layer.find(probe);
+        }
+        if (cell != null) {
+            return cell.value;
+        }
+        return checkpoint != null && mark.spaces().get(probe.space()) ? checkpoint.get(key) : null;
+    }
+
+    public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending) {
+        byte[] start = gaps.skip(from);
+        if (limit <= 0 || start[0] != from[0] || Arrays.compareUnsigned(start, to) >= 0) {
+            return List.of();
+        }
+        byte[] end = to[0] == from[0] ? to : new byte[] {(byte) (from[0] + 1)};
+        List<Row> rows = merge(start, end, limit, descending);
+        if (!descending) {
+            gaps.found(from, rows.isEmpty() ? end : rows.getFirst().key());
+        }
+        return rows;
+    }
+
+    /** Writes a row, or deletes it if the value is null. */
+    public void write(byte[] key, byte @Nullable [] value, boolean isInsert) {
+        Cell cell = new Cell(key);
+        Mark beneath = frozen == null ? mark : frozen.mark;
+        active.write(cell, value, isInsert || !beneath.spaces().get(cell.space()));
+        if (value != null) {
+            gaps.written(key);
+        }
+    }
+
+    /** Counts an entry toward the next checkpoint. */
+    public void logged(int payloadBytes) {
+        loggedBytes += Math.max(ENTRY_BYTES, payloadBytes);
+    }
+
+    public boolean shouldFreeze() {
+        return frozen == null
+                && (isLayerFull()
+                        || (checkpoint != null
+                                && active.hasDeletions()
+                                && scope.nowNanos() - frozenNanos > DELETION_NANOS));
+    }
+
+    /** Whether writing should wait for the checkpoint. */
+    public boolean isFull() {
+        return frozen != null && isLayerFull();
+    }
+
+    /** Ends the layer being written, which must hold exactly the batches up to {@code position}. */
+    public void freeze(Position position, Members members) {
+        BitSet spaces = (BitSet) mark.spaces().clone();
+        IntStream.range(0, 256).filter(active::hasSpace).forEach(spaces::set);
+        frozen = new Frozen(active, new Mark(position, members, spaces));
+        frozenNanos = scope.nowNanos();
+        active = new Layer();
+        loggedBytes = 0;
+    }
+
+    /** Starts to save the frozen layer, if all of it has committed. */
+    public void committed(long index) {
+        Frozen saving = frozen;
+        if (saving == null || isSaving || saving.mark.position().index() > index) {
+            return;
+        }
+        isSaving = true;
+        Checkpoint existing = checkpoint;
+        scope.compute(() -> save(saving, existing != null ? existing : opener.get()), saved -> {
+            checkpoint = saved;
+            mark = saving.mark;
+            frozen = null;
+            isSaving = false;
+            onSaved.run();
+        });
+    }
+
+    /** Forgets every write that might not have committed, and returns the index after which to apply the log again. */
+    public long rollBack() {
+        active = new Layer();
+        loggedBytes = 0;
+        gaps.clear();
+        frozen = isSaving ? frozen : null;
+        return frozen == null ? checkpointIndex() : frozen.mark.position().index();
+    }
+
+    private boolean isLayerFull() {
+        return active.heapBytes() >= tuning.overlayBytes() || loggedBytes >= tuning.checkpointBytes();
+    }
+
+    private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending) {
+        int space = from[0] & 0xFF;
+        Merge merge = new Merge(descending);
+        merge.add(active.scan(from, to, descending));
+        if (frozen != null && frozen.layer.hasSpace(space)) {
+            merge.add(frozen.layer.scan(from, to, descending));
+        }
+        if (checkpoint == null || !mark.spaces().get(space)) {
+            return merge.take(limit);
+        }
+        try (Checkpoint.Cursor cursor = checkpoint.scan(from, to, descending)) {
+            merge.add(cursor);
+            return merge.take(limit);
+        }
+    }
+
+    private static Checkpoint save(Frozen frozen, Checkpoint checkpoint) {
+        List<Cell> cells = new ArrayList<>();
+        cells.add(frozen.mark.toCell());
+        frozen.layer.addSortedTo(cells);
+        checkpoint.write(cells);
+        return checkpoint;
+    }
+}

@@ -1,0 +1,117 @@
+package dev.vatline.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.Leadership;
+import dev.vatline.log.Replica;
+import dev.vatline.log.ReplicaStatus;
+import dev.vatline.log.store.DamageException;
+import dev.vatline.platform.Loop;
+import dev.vatline.simulator.machine.SimulatedDisk;
+import dev.vatline.simulator.machine.SimulatedProcess;
+
+/** One simulated machine, with a replica that writes to the ledger when it leads. */
+final class Machine implements Replica.Listener {
+    final int id;
+    final SimulatedDisk disk;
+    SimulatedProcess process;
+    Replica replica;
+    Leadership leadership;
+    int waiting;
+
+    private final Group group;
+    private Loop loop;
+    private Ledger.Version version;
+
+    Machine(Group group, int id) {
+        this.group = group;
+        this.id = id;
+        this.disk = new SimulatedDisk(group.random.split());
+    }
+
+    boolean isUp() {
+        return process != null && !process.isDead();
+    }
+
+    boolean is(ReplicaStatus.Role role) {
+        return isUp() && status().role() == role;
+    }
+
+    ReplicaStatus status() {
+        return replica.status();
+    }
+
+    void start() {
+        leadership = null;
+        process = new SimulatedProcess(group.timeline, 0).using(disk);
+        loop = process.newLoop();
+        Replica.Identity identity = new Replica.Identity(7, id, group.founders, group.random.nextLong());
+        replica = Replica.open(
+                identity, loop, disk.storage(), (to, packet) -> group.send(id, to, packet), this, group.tuning);
+        replica.setMembers(group.wanted);
+    }
+
+    void kill() {
+        process.kill();
+        leadership = null;
+    }
+
+    void losePower() {
+        kill();
+        disk.losePower();
+    }
+
+    void destroy() {
+        kill();
+        disk.erase();
+    }
+
+    void deliver(int from, byte[] packet) {
+        if (isUp()) {
+            Replica receiver = replica;
+            loop.execute(() -> receiver.receive(from, packet));
+        }
+    }
+
+    /** Writes and commits one random batch, if it leads and may. */
+    void write() {
+        if (!isUp() || process.isPaused() || leadership == null || leadership.isBacklogged() || version == null) {
+            return;
+        }
+        try {
+            Ledger.Version written = group.ledger.write(version, leadership.rows());
+            version = written;
+            waiting++;
+            leadership.commit(() -> {
+                waiting--;
+                group.ledger.release(written);
+            });
+        } catch (DamageException e) {
+            version = null;
+        }
+    }
+
+    @Override
+    public void lead(Leadership started) {
+        assertThat(leadership).isNull();
+        group.leaderships++;
+        leadership = started;
+        waiting = 0;
+        try {
+            version = group.ledger.check(started.rows());
+        } catch (DamageException e) {
+            version = null;
+        }
+    }
+
+    @Override
+    public void deposed() {
+        assertThat(leadership).isNotNull();
+        leadership = null;
+    }
+
+    @Override
+    public void leaderChanged(int leader, int term) {
+        group.ledger.sawLeader(leader, term);
+    }
+}

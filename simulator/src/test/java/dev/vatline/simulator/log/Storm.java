@@ -1,0 +1,173 @@
+package dev.vatline.simulator.log;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.simulator.machine.SimulatedDisk;
+import dev.vatline.simulator.machine.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** One run of random faults under load, after which everything is healed and progress is demanded. */
+final class Storm {
+    private final Group group;
+    private final SplittableRandom random;
+    private final Map<Integer, SimulatedDisk.Image> images = new HashMap<>();
+
+    /** The one machine whose disk has been harmed, until it is known to be whole again. */
+    private Machine harmed;
+
+    /** Until every founder has taken part, harm to one disk could leave two that are empty. */
+    private boolean isFounded;
+
+    Storm(long seed) {
+        random = new SplittableRandom(seed);
+        int replicas = List.of(1, 3, 3, 3, 3, 3, 5).get(random.nextInt(7));
+        group = new Group(random.nextLong(), replicas, replicas == 1 ? 1 : replicas + 2, LogTuning.TINY);
+        group.delayNanos = random.nextInt(4) == 0 ? 40_000_000 : 100_000;
+        for (Machine machine : group.machines) {
+            machine.disk.setSyncNanos(0, random.nextInt(4) == 0 ? 30_000_000 : 1_000_000);
+            machine.start();
+        }
+    }
+
+    /** Returns a number that any difference between two runs would change. */
+    long run() {
+        for (int round = 0; round < 40; round++) {
+            fault(group.machine(random.nextInt(group.machines.size())));
+            if (random.nextInt(3) == 0) {
+                load(random.nextInt(5));
+            } else {
+                load(random.nextInt(random.nextBoolean() ? 200 : 2500));
+            }
+            if (round == 2 || random.nextInt(6) == 0) {
+                recover();
+            }
+        }
+        recover();
+        group.checkEveryReplica();
+        return group.packets * 31 + group.timeline.nowNanos() + group.ledger.released();
+    }
+
+    private void load(int millis) {
+        for (int passed = 0; passed < millis; ) {
+            for (int burst = random.nextInt(4); burst > 0; burst--) {
+                group.machines.forEach(Machine::write);
+            }
+            int step = 1 + random.nextInt(random.nextBoolean() ? 3 : 100);
+            group.run(step);
+            passed += step;
+        }
+    }
+
+    private void fault(Machine chosen) {
+        Machine machine = group.leader() != null && random.nextBoolean() ? group.leader() : chosen;
+        if (!chosen.isUp()) {
+            chosen.start();
+            return;
+        }
+        switch (random.nextInt(16)) {
+            case 0 -> restartSoon(machine, machine::kill);
+            case 1 -> restartSoon(machine, machine::losePower);
+            case 2, 3 ->
+                machine.disk.crashAtWrite(
+                        1 + random.nextInt(30), random.nextBoolean() ? machine::kill : machine::losePower);
+            case 4 -> group.machines.forEach(each -> restartSoon(each, each::losePower));
+            case 5 -> {
+                SimulatedProcess process = machine.process;
+                process.pause();
+                later(process::resume);
+            }
+            case 6 -> {
+                group.isolate(machine.id);
+                later(group.blocked::clear);
+            }
+            case 7 -> {
+                group.blocked.add(List.of(machine.id, random.nextInt(group.machines.size())));
+                group.machines.stream().filter(Machine::isUp).forEach(each -> each.replica.connectionLost(machine.id));
+            }
+            case 8 -> {
+                group.loss = random.nextBoolean() ? random.nextDouble(0.3) : 0;
+                group.duplication = random.nextDouble(0.2);
+                group.jitterNanos = random.nextLong(20_000_000);
+            }
+            case 9 -> {
+                machine.disk.setFull(true);
+                later(() -> machine.disk.setFull(false));
+            }
+            case 10 -> {
+                machine.disk.failSyncs(true);
+                later(() -> machine.disk.failSyncs(false));
+            }
+            case 11 -> images.put(machine.id, machine.disk.copy());
+            case 12, 13 -> harm(machine);
+            case 14 -> moveMember();
+            default -> machine.replica.setPreferredLeader(chosen.id);
+        }
+    }
+
+    private void harm(Machine machine) {
+        if (harmed != null || !isFounded || group.founders.size() == 1) {
+            return;
+        }
+        harmed = machine;
+        SimulatedDisk.Image image = images.get(machine.id);
+        switch (random.nextInt(4)) {
+            case 0 -> restartSoon(machine, machine::destroy);
+            case 1 -> machine.disk.corrupt();
+            case 2 ->
+                restartSoon(machine, () -> {
+                    machine.losePower();
+                    machine.disk.corrupt();
+                });
+            default ->
+                restartSoon(machine, () -> {
+                    machine.kill();
+                    machine.disk.restore(image != null ? image : machine.disk.copy());
+                });
+        }
+    }
+
+    private void moveMember() {
+        List<Integer> all = new ArrayList<>(
+                group.machines.stream().map(machine -> machine.id).toList());
+        Collections.shuffle(all, random);
+        group.want(List.copyOf(all.subList(0, group.founders.size())));
+    }
+
+    private void restartSoon(Machine machine, Runnable stop) {
+        stop.run();
+        later(() -> {
+            if (!machine.isUp()) {
+                machine.start();
+            }
+        });
+    }
+
+    private void later(Runnable task) {
+        group.timeline.after(random.nextLong(random.nextBoolean() ? 50_000_000 : 4_000_000_000L), task);
+    }
+
+    /** Heals everything. A harmed machine is restarted, so that no damage stays hidden in it. */
+    private void recover() {
+        group.machines.forEach(machine -> machine.disk.cancelCrash());
+        group.run(4000);
+        group.blocked.clear();
+        group.loss = 0;
+        if (harmed != null) {
+            harmed.kill();
+        }
+        group.machines.stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
+        group.run(1000);
+        group.awaitHealth();
+        group.commit(3);
+        if (harmed != null && !group.wanted.contains(harmed.id)) {
+            harmed.destroy();
+            harmed.start();
+        }
+        harmed = null;
+        isFounded = true;
+    }
+}
