@@ -7,11 +7,7 @@ public sealed interface Output {
      *
      * @param awaited whether the peer will answer it. A bare acknowledgment is not answered.
      */
-    record ForKernel(int peer, byte[] packet, boolean awaited) implements Output {
-        public ForKernel(int peer, byte[] packet) {
-            this(peer, packet, true);
-        }
-    }
+    record ForKernel(int peer, byte[] packet, boolean awaited) implements Output {}
 
     /** Must arrive in order, unless the connection closes. */
     record ForClient(long connection, byte[] packet) implements Output {}

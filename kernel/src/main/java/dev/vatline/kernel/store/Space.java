@@ -1,5 +1,9 @@
 package dev.vatline.kernel.store;
 
+import dev.vatline.kernel.bytes.Decoder;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+
 /**
  * The storage schema: every kind of row, by the first byte of its key. Two big-endian numbers follow that byte, unless
  * it says otherwise here.
@@ -79,5 +83,15 @@ public enum Space {
 
     public byte code() {
         return code;
+    }
+
+    /** Reads a whole space at once, for a check of a small cluster. A key that is shorter or longer is made to fit. */
+    public void forEach(Rows rows, BiConsumer<Key, Decoder> action) {
+        byte[] end = new byte[1 + Long.BYTES];
+        Arrays.fill(end, (byte) 0xFF);
+        end[0] = code;
+        for (Rows.Row row : rows.scan(new byte[] {code}, end, Integer.MAX_VALUE, false)) {
+            action.accept(Key.of(Arrays.copyOf(row.key(), 1 + 2 * Long.BYTES)), new Decoder(row.value()));
+        }
     }
 }

@@ -1,0 +1,27 @@
+package dev.vatline.kernel;
+
+import dev.vatline.kernel.order.Tally;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.vat.VatTally;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Counts every reference again from the stored rows, and compares that with the counts that the kernels keep. */
+public final class Recount {
+    private Recount() {}
+
+    /**
+     * What is wrong, or nothing.
+     *
+     * @param kernels every kernel's rows by its id, sealed, at a moment when none has work or unacknowledged frames
+     */
+    public static List<String> check(Map<Integer, ? extends Rows> kernels) {
+        Tally tally = new Tally();
+        new TreeMap<>(kernels).forEach((id, rows) -> {
+            tally.read(rows);
+            VatTally.read(id, rows, tally);
+        });
+        return tally.problems();
+    }
+}

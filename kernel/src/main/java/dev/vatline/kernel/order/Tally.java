@@ -1,0 +1,132 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Steps;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.Names;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The sums of a recount, and the protocol's share of them. */
+public final class Tally {
+    private final Map<Long, Long> counts = new TreeMap<>();
+    private final Map<Long, Long> tickets = new TreeMap<>();
+    private final Map<Key, Long> mentions = new LinkedHashMap<>();
+    private final Map<Long, Long> vatOfObject = new HashMap<>();
+    private final List<String> problems = new ArrayList<>();
+
+    public void read(Rows rows) {
+        for (Space busy : List.of(Space.AGENDA, Space.OUTBOXES, Space.PARKED, Space.LINGERING)) {
+            busy.forEach(rows, (key, _) -> problems.add("not at rest: " + busy + " has " + key));
+        }
+        Space.EXPORTS.forEach(rows, (key, in) -> {
+            Export export = Export.read(in);
+            vatOfObject.put(key.major(), export.vat);
+            expect(export.count > 0, key.major(), "is held by nobody");
+            hold(key.major(), -export.count);
+        });
+        Space.PLACES.forEach(rows, (key, in) -> count(key.major(), Place.read(in)));
+        Space.ENTRIES.forEach(rows, (key, in) -> count(key, Entry.read(in)));
+        Space.HELD.forEach(rows, (_, in) -> carry(Frame.read(in) instanceof Call call ? call.steps() : null));
+        Space.TICKETS.forEach(rows, (key, in) -> {
+            tickets.merge(key.major(), -1L, Long::sum);
+            switch (Ticket.read(in)) {
+                case Ticket.Loose(Copy.OfPromise copy) -> hold(copy.name(), 1);
+                case Ticket.Answered(Answer answer) -> carry(answer.copies());
+                case Ticket.Owned _ -> {}
+            }
+        });
+    }
+
+    /** The vat of an object whose kernel has been read, or {@code otherwise}. */
+    public long vatOf(long object, long otherwise) {
+        return vatOfObject.getOrDefault(object, otherwise);
+    }
+
+    public void hold(long name, long weight) {
+        if (name != Names.NONE && !Names.isHost(name)) {
+            counts.merge(name, weight, Long::sum);
+        }
+    }
+
+    /** Counts the mentions in a value, but for those of the object that saves it. */
+    public void mention(long holder, long owner, long[] names) {
+        for (long name : names) {
+            mentions.merge(new Key(holder, name), name == owner ? 0L : 1L, Long::sum);
+        }
+    }
+
+    public void carry(@Nullable Steps steps) {
+        if (steps != null) {
+            steps.toList().forEach(parcel -> carry(parcel.copies()));
+        }
+    }
+
+    public void carry(List<Copy> copies) {
+        for (Copy copy : copies) {
+            switch (copy) {
+                case Copy.OfObject object -> hold(object.name(), object.weight());
+                case Copy.OfPromise promise -> tickets.merge(promise.ticket(), 1L, Long::sum);
+                case Copy.Settled _ -> {}
+            }
+        }
+    }
+
+    public List<String> problems() {
+        counts.forEach((name, excess) ->
+                expect(excess == 0, name, "has handles that weigh " + excess + " more than its count"));
+        tickets.forEach(
+                (ticket, excess) -> expect(excess == 0, ticket, "has " + excess + " more users than ticket rows"));
+        mentions.forEach((key, excess) -> expect(
+                excess == 0,
+                key.minor(),
+                "is mentioned " + excess + " more times than " + Names.show(key.major()) + " has counted"));
+        return problems;
+    }
+
+    private void count(long promise, Place place) {
+        expect(!place.isResolved() || place.count > 0, promise, "has not retired");
+        hold(promise, -place.count);
+        if (place.forwarder != null) {
+            count(place.forwarder);
+        }
+        if (place.value != null) {
+            mention(promise, Names.NONE, place.value.references());
+        }
+    }
+
+    private void count(Key key, Entry entry) {
+        expect(
+                entry.mentions > 0 || (entry.isUnresolved() && entry.isShared && entry.calls > 0),
+                key.minor(),
+                "stays in a c-list for no reason");
+        count(entry.handle);
+        mentions.merge(key, (entry.kept > 0 ? 1 : 0) - entry.mentions, Long::sum);
+        if (entry.outcome != null) {
+            mention(key.major(), Names.NONE, entry.outcome.references());
+        } else if (entry.isUnresolved() && entry.ticket != key.minor()) {
+            tickets.merge(entry.ticket, 1L, Long::sum);
+        }
+    }
+
+    private void count(Handle handle) {
+        hold(handle.name, handle.weight + (handle.refill == Position.NONE ? 0 : Handles.REFILL_WEIGHT));
+    }
+
+    private void expect(boolean holds, long name, String otherwise) {
+        if (!holds) {
+            problems.add(Names.show(name) + " " + otherwise);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.Tally;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Value;
+
+/** What vats have saved, for a recount. */
+public final class VatTally {
+    private VatTally() {}
+
+    public static void read(int kernel, Rows rows, Tally tally) {
+        Space.STATES.forEach(
+                rows,
+                (key, in) ->
+                        tally.mention(key.major(), key.minor(), Value.read(in).references()));
+        Space.OBJECT_ROWS.forEach(rows, (key, in) -> {
+            long owner = key.major();
+            long vat = tally.vatOf(owner, Names.isHost(owner) ? Names.systemVat(kernel) : owner);
+            tally.mention(vat, owner, Value.read(in).references());
+        });
+        Space.CONTINUATIONS.forEach(rows, (key, in) -> {
+            Continuation continuation = Continuation.read(in);
+            tally.hold(continuation.object, 1);
+            tally.mention(key.major(), Names.NONE, continuation.message.references());
+            tally.mention(key.major(), Names.NONE, continuation.promises);
+        });
+        Space.OPEN_CALLS.forEach(rows, (key, in) -> {
+            Call call = Call.readFields(in);
+            tally.hold(call.target(), 1);
+            tally.mention(key.major(), Names.NONE, call.steps().first().value().references());
+            tally.carry(call.steps().rest());
+        });
+        Space.INBOXES.forEach(rows, (_, in) -> {
+            switch (Mail.read(in)) {
+                case Mail.Delivery(Call call) -> tally.carry(call.steps());
+                case Mail.Told told -> tally.carry(told.answer().copies());
+                case Mail.Unheld _ -> {}
+            }
+        });
+    }
+}
