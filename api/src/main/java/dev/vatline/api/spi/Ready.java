@@ -29,7 +29,9 @@ public sealed interface Ready<T extends @Nullable Object> extends Promise<T> {
 
         @Override
         public <R extends Remote> R as(Class<R> type) {
-            return type.cast(Objects.requireNonNull(value, "the promise's value is null"));
+            return value instanceof Promise<?> inner
+                    ? inner.as(type)
+                    : type.cast(Objects.requireNonNull(value, "the promise's value is null"));
         }
     }
 
