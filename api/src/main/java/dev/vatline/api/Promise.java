@@ -13,7 +13,8 @@ public interface Promise<T extends @Nullable Object> extends Remote {
     /** A promise that already has its value. For a reference, it is the promise that the reference stands for. */
     @SuppressWarnings("unchecked")
     static <T extends @Nullable Object> Promise<T> of(T value) {
-        if (value instanceof Proxy && Proxy.getInvocationHandler(value) instanceof Promise<?> promise) {
+        Object reference = value instanceof Proxy ? Proxy.getInvocationHandler(value) : value;
+        if (reference instanceof Promise<?> promise) {
             return (Promise<T>) promise;
         }
         return new Ready.Fulfilled<>(value);

@@ -11,18 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the calls on the client's own objects one at a time, in the order in which they came, and answers them. */
+/**
+ * Runs the calls on the client's own objects one at a time, in the order in which they came, and answers them. The kernel
+ * bounds how many are unanswered, and holds the rest.
+ */
 final class Deliveries {
-    /** With more than this waiting to run, the client stops acknowledging, and the kernel holds the rest. */
-    private static final long BACKLOG_BYTES = 64 << 20;
 
-    private static final int CALL_BYTES = 128;
-
-    private record Call(Event.Deliver event, @Nullable Export export, List<Held> arguments) {
-        long sizeBytes() {
-            return CALL_BYTES + (long) event.sizeBytes();
-        }
-    }
+    private record Call(Event.Deliver event, @Nullable Export export, List<Held> arguments) {}
 
     private final ClientScope scope;
     private final Executor executor;
@@ -30,7 +25,6 @@ final class Deliveries {
     /** Calls on objects of an earlier process, which this one has not published yet. */
     private final Map<Export, List<Call>> unclaimed = new HashMap<>();
 
-    private long backlogBytes;
     private boolean stopped;
     private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
 
@@ -44,7 +38,7 @@ final class Deliveries {
             return;
         }
         Call call = new Call(event, export, arguments);
-        backlogBytes += call.sizeBytes();
+
         if (export != null && (export.target == null || unclaimed.containsKey(export))) {
             unclaimed.computeIfAbsent(export, _ -> new ArrayList<>()).add(call);
         } else {
@@ -60,10 +54,6 @@ final class Deliveries {
         }
     }
 
-    synchronized boolean isFull() {
-        return backlogBytes > BACKLOG_BYTES;
-    }
-
     /** Starts no more calls. The result completes when the one that is running has returned. */
     synchronized CompletableFuture<Void> stop() {
         stopped = true;
@@ -77,7 +67,6 @@ final class Deliveries {
                 return;
             }
             running = returned;
-            backlogBytes -= call.sizeBytes();
         }
         Caller caller = scope.caller();
         Long outer = caller.call;

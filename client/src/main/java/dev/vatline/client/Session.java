@@ -254,8 +254,7 @@ final class Session implements Line.Owner {
                 && (due
                         || outbox.hasUnsent()
                         || eventsSeen - eventsAcknowledged >= LAZY_COUNT
-                        || unacknowledgedBytes >= LAZY_BYTES)
-                && !deliveries.isFull();
+                        || unacknowledgedBytes >= LAZY_BYTES);
         while (acknowledge || outbox.hasUnsent()) {
             List<FromClient> packet = outbox.takePacket();
             if (acknowledge) {
