@@ -218,13 +218,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
         shard.clients.remove(this);
         Shard owner = node.shardOf(kernel);
         shard = owner;
-        // From here on only the new loop touches this object, and its first task runs before any packet.
-        owner.loop.execute(() -> {
-            owner.clients.add(this);
-            charterChanged();
-            if (!(stage instanceof Waiting)) {
-                return;
-            }
+        // From here on only the new loop touches this object.
+owner.loop.execute(() -> { charterChanged(); if (!(stage instanceof Waiting)) { return; }
+owner.clients.add(this);
             Host host = owner.hosts.get(kernel);
             if (host != null) {
                 host.attach(this);

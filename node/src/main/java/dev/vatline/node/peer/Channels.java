@@ -190,9 +190,12 @@ public final class Channels {
     /** A working line is never swapped for another, since packets could then overtake each other. */
     private void adopt(Line line, Origin origin) {
         if (isStopped) {
-            line.close("this node is stopping");
-            return;
-        }
+line.close("this node is stopping");
+}
+if (line.isClosed()) {
+// Its listener can hear of the close before this task runs.
+return;
+}
         open.add(line);
         Line earlier = accepted.put(origin, line);
         if (earlier != null) {

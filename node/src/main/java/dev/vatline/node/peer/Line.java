@@ -51,7 +51,9 @@ final class Line implements Connection.Listener, Sender {
         return isAnswered;
     }
 
-    /** Returns false if the packet was dropped. */
+    boolean isClosed() { return isClosed; }
+
+/** Returns false if the packet was dropped. */
     boolean send(byte[] packet, boolean isAwaited) {
         largestPacketBytes = Math.max(largestPacketBytes, packet.length);
         if (isAwaited && awaitedSinceMillis == NEVER) {
