@@ -12,6 +12,14 @@ import dev.vatline.cli.cluster.ChaosCommand;
 import dev.vatline.cli.cluster.ClusterCommand;
 import dev.vatline.cli.cluster.RealLossCommand;
 import dev.vatline.cli.sim.SimCommand;
+import dev.vatline.cli.programs.CallCommand;
+import dev.vatline.cli.programs.DeployCommand;
+import dev.vatline.cli.programs.EnvCommand;
+import dev.vatline.cli.programs.NewCommand;
+import dev.vatline.cli.programs.ProgramsCommand;
+import dev.vatline.cli.programs.RollbackCommand;
+import dev.vatline.cli.programs.UpgradeCommand;
+import dev.vatline.cli.programs.VatsCommand;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,6 +38,14 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         subcommands = {
             ClusterCommand.class,
+            NewCommand.class,
+            DeployCommand.class,
+            UpgradeCommand.class,
+            RollbackCommand.class,
+            ProgramsCommand.class,
+            VatsCommand.class,
+            CallCommand.class,
+            EnvCommand.class,
             NodeCommand.class,
             StatusCommand.class,
             FailuresCommand.class,

@@ -6,17 +6,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A table for a terminal. Cells are cleaned of control characters, since programs and clients choose some of them. */
-final class Columns {
+public final class Columns {
     private final List<String[]> rows = new ArrayList<>();
     private final int[] widths;
 
-    Columns(String... headings) {
+    public Columns(String... headings) {
         widths = new int[headings.length];
         add((Object[]) headings);
     }
 
     /** A cell that is null or left out shows as a dash. */
-    void add(@Nullable Object... cells) {
+    public void add(@Nullable Object... cells) {
         String[] row = new String[widths.length];
         for (int i = 0; i < row.length; i++) {
             Object cell = i < cells.length ? cells[i] : null;

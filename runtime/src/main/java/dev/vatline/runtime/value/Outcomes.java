@@ -18,6 +18,8 @@ public final class Outcomes {
         return switch (result) {
             case null -> Outcome.Data.NOTHING;
             case Ready.Fulfilled<?> promise -> of(promise.value(), scope);
+            case Ready.Rejected<?> promise ->
+                new Outcome.Reference(scope.mention(scope.broken(threw(promise.error(), scope.origin()))));
             case Remote remote -> new Outcome.Reference(scope.mention(References.exported(remote, scope)));
             default -> new Outcome.Data(Values.encode(result, scope));
         };

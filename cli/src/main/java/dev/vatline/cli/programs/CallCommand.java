@@ -1,0 +1,54 @@
+package dev.vatline.cli.programs;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.runtime.value.References;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** Calls a vat's first object, and then each result in turn, without waiting in between. */
+@Command(
+        name = "call",
+        description = "Call a vat's method with JSON arguments, and print the result as JSON.",
+        footer = {
+            "",
+            "A word that is not JSON is a string. {\"$vat\": \"NAME\"} is a reference to a vat.",
+            "The word 'then' calls the result, in the same trip:",
+            "  vatline call bank open ann then deposit 500"
+        })
+public final class CallCommand extends Connected {
+    private static final String THEN = "then";
+
+    @Parameters(index = "0", paramLabel = "VAT", description = "The vat's name.")
+    private String vat = "";
+
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "METHOD ARGUMENT",
+            description = "A method and its arguments.")
+    private List<String> words = new ArrayList<>();
+
+    @Override
+    void run(Client client) {
+        // One request, so that a mistake in a later argument sends nothing.
+        Promise<?> result = client.together(() -> {
+            Promise<?> target = Promise.of(client.lookup(vat, Remote.class));
+            for (List<String> rest = words; ; ) {
+                int end = rest.contains(THEN) ? rest.indexOf(THEN) : rest.size();
+                if (end == 0) {
+                    throw new IllegalArgumentException("a method's name is missing beside 'then'");
+                }
+                target = References.call(target, rest.getFirst(), JsonValues.parse(rest.subList(1, end), client));
+                if (end == rest.size()) {
+                    return target;
+                }
+                rest = rest.subList(end + 1, rest.size());
+            }
+        });
+        System.out.println(JsonValues.show(await(client, result)));
+    }
+}

@@ -1,0 +1,59 @@
+package dev.vatline.cli.programs;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.cli.ClusterOptions;
+import dev.vatline.cli.Json;
+import dev.vatline.client.Client;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that asks the cluster for something as a client, and prints the answer. */
+abstract class Connected implements Callable<Integer> {
+    /** A failure, as {@code --json} prints it. */
+    record Failed(Failure.Certainty certainty, String type, String message, String origin) {}
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to wait. What was sent still runs.")
+    private int timeoutSeconds = 60;
+
+    @Option(names = "--json", description = "Print one line of JSON, for a failure too.")
+    private boolean json;
+
+    abstract void run(Client client) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+        try (Client client = Client.connect(cluster.operatorOptions())) {
+            run(client);
+            return ExitCode.OK;
+        } catch (Failure failure) {
+            if (json) {
+                Failed failed = new Failed(failure.certainty(), failure.type(), failure.message(), failure.origin());
+                System.out.println(Json.line(Map.of("failure", failed)));
+            }
+            // A refused jar has a line for each problem. The text is a program's, so it must not steer the terminal.
+            String text = failure.message().contains("\n")
+                    ? failure.type() + ":\n  " + failure.message().replace("\n", "\n  ")
+                    : failure.getMessage();
+            System.err.println("vatline: " + text.replaceAll("[\\p{Cc}&&[^\n]]", "?"));
+            return ExitCode.SOFTWARE;
+        }
+    }
+
+    final <T extends @Nullable Object> T await(Client client, Promise<T> promise) {
+        return client.await(promise, Duration.ofSeconds(timeoutSeconds));
+    }
+
+    final void print(Object result, String forPeople) {
+        System.out.println(json ? Json.line(result) : forPeople);
+    }
+}

@@ -1,0 +1,50 @@
+package dev.vatline.cli.programs;
+
+import dev.vatline.client.Client;
+import dev.vatline.runtime.host.FrontDesk;
+import dev.vatline.runtime.host.ProgramInfo;
+import dev.vatline.runtime.program.Jar;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** What {@code deploy} and {@code upgrade} share. */
+abstract class JarCommand extends Connected {
+    @Parameters(paramLabel = "JAR", description = "The program's classes.")
+    private Path jar = Path.of("");
+
+    @Option(names = "--name", description = "The program's name. By default, the file's name without its version.")
+    private @Nullable String name;
+
+    @Option(
+            names = "--reach",
+            paramLabel = "VAT",
+            split = ",",
+            description =
+                    "Other programs' vats that its vats may look up, create and end: names, or prefixes that end in *.")
+    private @Nullable List<String> reach;
+
+    abstract FrontDesk.Intent intent();
+
+    @Override
+    final void run(Client client) throws IOException {
+        if (Files.isDirectory(jar)) {
+            throw new IllegalArgumentException(jar + " is a folder: name the jar that 'mvn package' puts in target");
+        }
+        if (Files.size(jar) > Jar.MAX_BYTES) {
+            throw new IllegalArgumentException(jar + " is larger than " + (Jar.MAX_BYTES >> 20)
+                    + " MiB: leave out the libraries that only its client uses");
+        }
+        String program =
+                name == null ? jar.getFileName().toString().replaceFirst("(?i)(-[0-9]+\\.[0-9].*)?\\.jar$", "") : name;
+        ProgramInfo info = await(
+                client,
+                client.frontDesk().deploy(program, Files.readAllBytes(jar), intent(), Optional.ofNullable(reach)));
+        print(info, ProgramsCommand.describe(info));
+    }
+}
