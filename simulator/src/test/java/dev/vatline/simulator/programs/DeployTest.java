@@ -1,0 +1,169 @@
+package dev.vatline.simulator.programs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.runtime.host.FrontDesk;
+import dev.vatline.runtime.host.ProgramInfo;
+import dev.vatline.simulator.Fault;
+import dev.vatline.simulator.World;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DeployTest {
+    private static final byte[] FIRST = jar("first");
+    private static final byte[] SECOND = jar("second");
+    private static final Blueprint SHOP = Blueprint.of("Shop").fromProgram("shop");
+
+    private final World world = World.plan().start();
+    private final Client client = world.client("east");
+
+    @BeforeEach
+    void deploy() {
+        assertThat(client.await(send("shop", FIRST, FrontDesk.Intent.DEPLOY)).version())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aFollowerThatTakesOverHasTheProgram() {
+        Till till = client.create("a", Till.class, SHOP.inRegion("south"));
+        client.await(till.add(5));
+        world.nodeOf("a").destroy();
+        assertThat(client.await(till.add(1))).isEqualTo(6);
+    }
+
+    @Test
+    void anUpgradeAmidFaultsLosesAndRejectsNothing() {
+        List<Till> tills = IntStream.range(0, 9)
+                .mapToObj(i -> client.await(client.create("t" + i, Till.class, SHOP.onKernel(i))))
+                .toList();
+        Deferred<String> gate = client.newPromise();
+        List<Promise<Long>> results = new ArrayList<>();
+        world.injectFaults(EnumSet.allOf(Fault.class), Duration.ofMillis(500));
+        Promise<ProgramInfo> upgraded = null;
+        for (int round = 0; round < 50; round++) {
+            upgraded = round == 10 ? send("shop", SECOND, FrontDesk.Intent.UPGRADE) : upgraded;
+            for (Till till : tills) {
+                results.add(till.add(1));
+                results.add(till.addAfter(gate.promise(), 100));
+            }
+            world.run(Duration.ofMillis(50));
+        }
+        world.heal();
+        assertThat(client.await(upgraded).kernels()).isEqualTo(9);
+        gate.resolver().resolve("open");
+        results.forEach(client::await);
+        for (Till till : tills) {
+            assertThat(client.await(till.add(0))).isEqualTo(5050);
+            assertThat(client.await(till.version())).isEqualTo("second");
+        }
+    }
+
+    @Test
+    void aRollbackKeepsWhatEitherVersionSaved() {
+        Till till = client.create("a", Till.class, SHOP);
+        client.await(till.add(5));
+        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE));
+        Deferred<String> gate = client.newPromise();
+        Promise<Long> waiting = till.addAfter(gate.promise(), 100);
+        Till drawer = till.drawer();
+        client.await(drawer.add(3));
+        assertThat(client.await(till.add(2))).isEqualTo(7);
+
+        assertThat(client.await(client.frontDesk().rollBack("shop", Optional.empty()))
+                        .version())
+                .isEqualTo(1);
+        world.losePower();
+        world.heal();
+
+        assertThat(client.await(till.version())).isEqualTo("first, kept");
+        gate.resolver().resolve("open");
+        assertThat(client.await(waiting)).isEqualTo(107);
+        assertThat(client.await(drawer.add(1))).isEqualTo(4);
+        assertThat(client.await(client.frontDesk().programs()))
+                .extracting(ProgramInfo::latestVersion)
+                .containsExactly(2);
+    }
+
+    @Test
+    void aRefusedChangeChangesNothing() {
+        assertThatThrownBy(() -> client.await(send("shop", SECOND, FrontDesk.Intent.DEPLOY)))
+                .hasMessageContaining("ProgramExists");
+        assertThatThrownBy(() -> client.await(send("other", SECOND, FrontDesk.Intent.UPGRADE)))
+                .hasMessageContaining("NoSuchProgram");
+        assertThatThrownBy(() -> client.await(send("other", new byte[9], FrontDesk.Intent.DEPLOY)))
+                .hasMessageContaining("ProgramRefused");
+        assertThatThrownBy(() -> client.await(client.frontDesk().rollBack("shop", Optional.empty())))
+                .hasMessageContaining("no earlier version");
+        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE));
+        assertThatThrownBy(() -> client.await(send("shop", FIRST, FrontDesk.Intent.UPGRADE)))
+                .hasMessageContainingAll(
+                        "UpgradeRefused", "Shop.total was long and is now int", "the step Shop::admitted() is removed");
+        assertThat(client.await(client.create("a", Till.class, SHOP).version())).isEqualTo("second");
+    }
+
+    @Test
+    void aVatReachesAnotherProgramsVatsOnlyIfItsProgramWasAllowedTo() {
+        client.await(send("rival", FIRST, FrontDesk.Intent.DEPLOY));
+        Till till = client.await(client.create("a", Till.class, SHOP));
+        client.await(client.create("b", Till.class, SHOP));
+        client.await(client.create("rival/1", Till.class, SHOP.fromProgram("rival")));
+        assertThat(client.await(till.find("b").add(1))).isEqualTo(1);
+        assertThatThrownBy(() -> client.await(till.find("rival/1"))).hasMessageContaining("NotAllowed");
+        client.await(
+                client.frontDesk().deploy("shop", FIRST, FrontDesk.Intent.DEPLOY, Optional.of(List.of("rival/*"))));
+        assertThat(client.await(till.find("rival/1").add(2))).isEqualTo(2);
+    }
+
+    @Test
+    void anEndlessTurnIsRejectedAndItsNeighbourGoesOn() {
+        Till till = client.await(client.create("a", Till.class, SHOP));
+        Till neighbour = client.await(client.create("b", Till.class, SHOP.beside("a")));
+        Promise<Void> spun = till.spin();
+        assertThat(client.await(neighbour.add(1))).isEqualTo(1);
+        assertThatThrownBy(() -> client.await(spun)).hasMessageContaining("TurnAborted");
+        assertThat(client.await(till.add(0))).isZero();
+    }
+
+    private Promise<ProgramInfo> send(String program, byte[] jar, FrontDesk.Intent intent) {
+        return client.frontDesk().deploy(program, jar, intent, Optional.empty());
+    }
+
+    /** One version's package, and the interface that both have. */
+    private static byte[] jar(String version) {
+        String home = Till.class.getPackageName().replace('.', '/');
+        Path classes = Path.of("target/test-classes");
+        ByteArrayOutputStream jar = new ByteArrayOutputStream();
+        try (ZipOutputStream out = new ZipOutputStream(jar);
+                Stream<Path> files = Files.list(classes.resolve(home).resolve(version))) {
+            for (Path file : Stream.concat(files.sorted(), Stream.of(classes.resolve(home + "/Till.class")))
+                    .toList()) {
+                ZipEntry entry = new ZipEntry(classes.relativize(file).toString());
+                entry.setTime(0);
+                out.putNextEntry(entry);
+                Files.copy(file, out);
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return jar.toByteArray();
+    }
+}

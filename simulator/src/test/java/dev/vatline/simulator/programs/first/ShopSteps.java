@@ -1,0 +1,7 @@
+package dev.vatline.simulator.programs.first;
+
+import dev.vatline.api.Promise;
+
+interface ShopSteps {
+    Promise<Long> opened(long cents);
+}
