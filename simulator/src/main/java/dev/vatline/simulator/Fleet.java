@@ -19,10 +19,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The machines of a world, and where its kernels are running. */
 final class Fleet {
+    private static final int MAX_TROUBLES = 20;
+
     private final Engine engine;
     private final Calendar calendar;
     private final SimulatedNetwork network;
@@ -134,6 +137,15 @@ final class Fleet {
     Census census() {
         return Censuses.sum(
                 drivers().stream().map(driver -> driver.kernel().census()).toList());
+    }
+
+    /** A line for each node that is down, and for each replica that takes no part. */
+    String troubles() {
+        return nodes.stream()
+                .flatMap(SimulatedNode::troubles)
+                .limit(MAX_TROUBLES)
+                .map(line -> "\n  " + line)
+                .collect(Collectors.joining());
     }
 
     private List<Address> addressesIn(String region) {

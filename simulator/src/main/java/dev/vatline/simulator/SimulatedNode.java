@@ -11,6 +11,7 @@ import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of the cluster, and what can be done to it. A node that goes down stays down until it is restarted. */
@@ -169,9 +170,7 @@ public final class SimulatedNode {
 
     /** Whether it is up, and each of its replicas can be relied on for all that it ever acknowledged. */
     public boolean hasCaughtUp() {
-        List<ReplicaReport> replicas = replicas();
-        return !replicas.isEmpty()
-                && replicas.stream().allMatch(each -> each.role() == Role.FOLLOWER || each.role() == Role.LEADER);
+        return !replicas().isEmpty() && troubles().findAny().isEmpty();
     }
 
     @Override
@@ -190,6 +189,17 @@ public final class SimulatedNode {
 
     List<KernelDriver> drivers() {
         return node == null ? List.of() : node.drivers();
+    }
+
+    Stream<String> troubles() {
+        if (!isUp()) {
+            return Stream.of(name() + " is down");
+        }
+        return replicas().stream()
+                .filter(each ->
+                        !each.problem().isEmpty() || (each.role() != Role.FOLLOWER && each.role() != Role.LEADER))
+                .map(each ->
+                        "%s, %s: %s %s".formatted(name(), Charter.show(each.group()), each.role(), each.problem()));
     }
 
     int term(int kernel) {

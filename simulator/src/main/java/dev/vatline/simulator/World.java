@@ -5,6 +5,7 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.turn.Limits;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
@@ -12,6 +13,7 @@ import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -92,7 +94,7 @@ public final class World {
     /** Stops at the very event that makes the condition true. */
     public void runUntil(BooleanSupplier condition) {
         if (!runUntil(condition, PATIENCE)) {
-            throw failure("waited for ten simulated minutes in vain; the tables have " + census());
+            throw failure("waited for ten simulated minutes in vain, with " + census() + fleet.troubles());
         }
     }
 
@@ -109,7 +111,7 @@ public final class World {
     /** Runs until every kernel has a leader, and all that was sent has gone as far as it can without a timer. */
     public void settle() {
         new Quiet(engine, fleet).await(PATIENCE).ifPresent(stir -> {
-            throw failure("not quiet after ten simulated minutes: " + stir);
+            throw failure("not quiet after ten simulated minutes: " + stir + fleet.troubles());
         });
     }
 
@@ -222,6 +224,19 @@ public final class World {
         return fleet.driver(kernel).rows();
     }
 
+    /** Everything that a kernel has written, in the order of its keys. */
+    public List<Rows.Row> allRows(int kernel) {
+        Rows rows = rows(kernel);
+        List<Rows.Row> all = new ArrayList<>();
+        for (int space = 0; space < 256; space++) {
+            byte[] end = new byte[2 * Limits.KEY_BYTES];
+            Arrays.fill(end, (byte) 0xFF);
+            end[0] = (byte) space;
+            all.addAll(rows.scan(new byte[] {end[0]}, end, Integer.MAX_VALUE, false));
+        }
+        return all;
+    }
+
     /** The sum over the kernels that have a leader. */
     public Census census() {
         return fleet.census();
@@ -254,7 +269,7 @@ public final class World {
 
     void awaitLeaders() {
         if (!engine.pollUntil(() -> fleet.leaderless().isEmpty(), Duration.ofMillis(10), PATIENCE)) {
-            throw failure("kernels " + fleet.leaderless() + " found no leader");
+            throw failure("kernels " + fleet.leaderless() + " found no leader" + fleet.troubles());
         }
     }
 }

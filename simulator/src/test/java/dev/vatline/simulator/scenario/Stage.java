@@ -1,0 +1,236 @@
+package dev.vatline.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Refusal;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Census;
+import dev.vatline.log.LogTuning;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A world with five actors, A to E, and a director: a client in a region of its own, which sends them scripts. Disks
+ * and processors cost nothing, so every time is a sum of network delays.
+ */
+final class Stage {
+    private static final List<String> NAMES = List.of("A", "B", "C", "D", "E");
+    private static final String DIRECTOR = "director";
+    private static final Duration HOP = Duration.ofMillis(40);
+    private static final Duration CLIENT_TO_NODE = Duration.ofMillis(1);
+
+    /** Simulated disks are in the heap, and one scenario weighs the heap. */
+    private static final LogTuning SHORT_LOGS = new LogTuning(128 << 10, 128 << 10, 64 << 10, 64 << 10, 64 << 10);
+
+    /** Vats cannot be handed objects of the test, so they find their scripts and the diary here. */
+    private static final ThreadLocal<Stage> CURRENT = new ThreadLocal<>();
+
+    private final World world;
+    private final Diary diary;
+    private final Client director;
+    private final Map<String, Actor> actors = new LinkedHashMap<>();
+    private final Map<String, Client> clients = new LinkedHashMap<>();
+    private final List<Turn.Question> scripts = new ArrayList<>();
+    private final IdentityHashMap<Turn.Script, Integer> numbers = new IdentityHashMap<>();
+    private final List<Throwable> mistakes = new ArrayList<>();
+    private final Census bare;
+    private boolean isTogether;
+
+    Stage(Layout layout) {
+        CURRENT.set(this);
+        world = World.plan()
+                .regions("A", "B", "C", "D", "E", DIRECTOR)
+                .nodesPerRegion(1)
+                .replicas(1)
+                .delays(CLIENT_TO_NODE, HOP)
+                .instantDisks()
+                .logTuning(SHORT_LOGS)
+                .start();
+        diary = new Diary(world);
+        bare = world.census();
+        director = world.client(DIRECTOR);
+        for (String name : NAMES) {
+            int kernel = layout == Layout.ONE_KERNEL ? 0 : NAMES.indexOf(name);
+            boolean isClient = layout.isClient(name);
+            actors.put(name, new Actor(this, name, kernel, isClient, isClient ? outside(name) : inside(name, kernel)));
+        }
+        introduce();
+    }
+
+    static Stage current() {
+        return CURRENT.get();
+    }
+
+    World world() {
+        return world;
+    }
+
+    Diary diary() {
+        return diary;
+    }
+
+    Actor actor(String name) {
+        return actors.get(name);
+    }
+
+    SimulatedNode nodeOf(Actor actor) {
+        return world.nodes().get(actor.kernel());
+    }
+
+    /** Has actions start at the same moment, and not one after the other. */
+    void together(Runnable actions) {
+        isTogether = true;
+        actions.run();
+        isTogether = false;
+        cued();
+    }
+
+    void waitMillis(int millis) {
+        world.run(Duration.ofMillis(millis));
+    }
+
+    /** Holds what one actor's kernel sends to another's. */
+    Cut freeze(Actor from, Actor to) {
+        return world.network().freeze(host(from), host(to));
+    }
+
+    Cut partition(Actor one, Actor another) {
+        return world.network().partition(List.of(host(one)), List.of(host(another)));
+    }
+
+    void mend(Cut cut) {
+        cut.mend();
+        cued();
+    }
+
+    /** Stops the actor's node, unless the others live there too. */
+    void stop(Actor actor) {
+        if (actors.values().stream()
+                        .filter(other -> other.kernel() == actor.kernel())
+                        .count()
+                == 1) {
+            nodeOf(actor).crash();
+        }
+    }
+
+    void end(Actor actor) {
+        actors.remove(actor.name());
+        if (actor.isClient()) {
+            clients.remove(actor.name()).close();
+        } else {
+            director.await(director.end(actor.name()));
+        }
+        cued();
+    }
+
+    /** The sum of the one-way delays from each actor to the next. */
+    Duration path(Actor... stops) {
+        Duration total = Duration.ZERO;
+        for (int i = 1; i < stops.length; i++) {
+            Duration between = stops[i - 1].kernel() == stops[i].kernel() ? Duration.ZERO : HOP;
+            total = total.plus(toKernel(stops[i - 1])).plus(between).plus(toKernel(stops[i]));
+        }
+        return total;
+    }
+
+    /** How many rows all kernels have. */
+    long rowCount() {
+        return world.kernelIds().stream()
+                .mapToLong(id -> world.allRows(id).size())
+                .sum();
+    }
+
+    /** Heals the world and has everyone let go. No promise may be left, and once the actors have gone, nothing at all. */
+    void strike() {
+        world.heal();
+        world.settle();
+        assertThat(mistakes).as("errors in scripts").isEmpty();
+        together(() -> actors.values().forEach(actor -> actor.does(Turn::forgetEverything)));
+        world.assertTablesEmpty();
+        clients.values().forEach(Client::close);
+        actors.values().stream().filter(actor -> !actor.isClient()).forEach(actor -> director.end(actor.name()));
+        director.close();
+        world.assertTablesEmpty();
+        assertThat(world.census())
+                .usingRecursiveComparison()
+                .ignoringFields("failures")
+                .isEqualTo(bare);
+        CURRENT.remove();
+    }
+
+    /** Lets the effects of an action spread as far as they can. */
+    void cued() {
+        if (!isTogether) {
+            world.run(Duration.ofSeconds(1));
+        }
+    }
+
+    int number(Turn.Script script) {
+        return numbers.computeIfAbsent(
+                script,
+                _ -> numberQuestion(turn -> {
+                    script.run(turn);
+                    return null;
+                }));
+    }
+
+    int numberQuestion(Turn.Question question) {
+        scripts.add(turn -> {
+            try {
+                return question.answer(turn);
+            } catch (RuntimeException e) {
+                if (!(e instanceof Refusal)) {
+                    mistakes.add(e);
+                }
+                throw e;
+            }
+        });
+        return scripts.size() - 1;
+    }
+
+    Turn.Question script(int number) {
+        return scripts.get(number);
+    }
+
+    private Thing inside(String name, int kernel) {
+        return director.await(director.create(
+                name, Thing.class, Blueprint.of(VatPuppet.class, name).onKernel(kernel)));
+    }
+
+    /** A client's object reaches the director through a vat that is made for the purpose. */
+    private Thing outside(String name) {
+        Client client = world.client(name);
+        clients.put(name, client);
+        Thing booth = client.create("booth", Thing.class, Blueprint.of(VatPuppet.class, "booth"));
+        Thing puppet = client.export(Thing.class, new ClientPuppet(client, name));
+        client.await(booth.ask(numberQuestion(turn -> turn.keep(name, turn.argument(0))), List.of(puppet)));
+        Thing root = director.await(
+                director.lookup("booth", Thing.class).ask(numberQuestion(turn -> turn.get(name)), List.of()));
+        director.await(director.end("booth"));
+        return root;
+    }
+
+    private void introduce() {
+        List<Thing> everyone = actors.values().stream().map(Actor::root).toList();
+        int meet = number(turn -> NAMES.forEach(name -> turn.keep(name, turn.argument(NAMES.indexOf(name)))));
+        everyone.forEach(root -> root.tell(meet, everyone));
+        world.settle();
+    }
+
+    private Host host(Actor actor) {
+        return nodeOf(actor).host();
+    }
+
+    private static Duration toKernel(Actor actor) {
+        return actor.isClient() ? CLIENT_TO_NODE : Duration.ZERO;
+    }
+}
