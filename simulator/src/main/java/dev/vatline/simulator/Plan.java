@@ -124,10 +124,10 @@ public final class Plan {
         return this;
     }
 
-    /** Starts the nodes, and returns once every kernel has a leader. */
+    /** Starts the nodes, and returns once every kernel has a leader and all its replicas. */
     public World start() {
         World world = new World(this);
-        world.awaitLeaders();
+        world.awaitStart();
         return world;
     }
 }

@@ -267,9 +267,11 @@ public final class World {
         return engine.failure(problem, null);
     }
 
-    void awaitLeaders() {
-        if (!engine.pollUntil(() -> fleet.leaderless().isEmpty(), Duration.ofMillis(10), PATIENCE)) {
-            throw failure("kernels " + fleet.leaderless() + " found no leader" + fleet.troubles());
+    void awaitStart() {
+        BooleanSupplier isSound =
+                () -> fleet.leaderless().isEmpty() && fleet.troubles().isEmpty();
+        if (!engine.pollUntil(isSound, Duration.ofMillis(10), PATIENCE)) {
+            throw failure("the cluster did not start" + fleet.troubles());
         }
     }
 }
