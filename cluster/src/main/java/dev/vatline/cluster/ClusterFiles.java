@@ -93,10 +93,10 @@ record ClusterFiles(Path folder) {
     }
 
     void write(ConditionsFile file) {
-        if (file.realLoss()) {
-            RealLoss.apply(file.conditions());
-        }
         try {
+            if (file.realLoss()) {
+                file.write(RealLoss.farLinkConditions());
+            }
             file.write(conditions());
         } catch (IOException failure) {
             throw new UncheckedIOException("cannot write " + conditions() + ": " + failure, failure);

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "real-loss",
         description = {
-            "Run a program in a network namespace of its own, where Linux really drops the packets that --loss asks for.",
+            "Run a program in a network namespace of its own, where real packets between regions are delayed and dropped, so that TCP sees it.",
             "Example: vatline real-loss ./vatline bench chain --shape far --loss 1"
         },
         modelTransformer = RealLossCommand.PassOptionsOn.class)

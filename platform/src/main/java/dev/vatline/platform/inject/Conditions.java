@@ -54,6 +54,17 @@ public record Conditions(List<Rule> rules) {
         return new Conditions(Stream.concat(others, Stream.of(added)).toList());
     }
 
+    /** The delay, jitter or loss that was set for all regions. */
+    public double betweenRegions(Kind kind) {
+        double amount = 0;
+        for (Rule rule : rules) {
+            if (rule.kind() == kind && rule.isDistance()) {
+                amount = rule.amount();
+            }
+        }
+        return amount;
+    }
+
     /** The fixed delay from one party to another. */
     public long delayNanos(Party sender, Party receiver) {
         return route(sender, receiver).delayNanos();

@@ -22,11 +22,12 @@ import java.util.Map;
  * </pre>
  *
  * @param nodes who listens where; an address that is not here gets no conditions
- * @param realLoss the operating system drops packets to and from {@link #LOSSY_HOST}, so loss is not modelled
+ * @param realLoss connections between regions go through {@link #FAR_HOST}, which delays and drops real packets, so
+ *     the rules for all regions are not applied a second time
  */
 public record ConditionsFile(Map<Address, Party> nodes, Conditions conditions, boolean realLoss) {
-    /** With real loss, connections between regions are dialled from this loopback address. */
-    public static final String LOSSY_HOST = "127.0.0.2";
+    /** With real loss, an address that leads back to loopback, the long way. */
+    public static final String FAR_HOST = "127.0.0.2";
 
     private static final String HEADER = "vatline conditions 1";
     private static final String REAL_LOSS = "real-loss";
@@ -67,8 +68,10 @@ public record ConditionsFile(Map<Address, Party> nodes, Conditions conditions, b
     }
 
     Route route(Party sender, Party receiver) {
-        Route route = conditions.route(sender, receiver);
-        return realLoss ? new Route(route.delayNanos(), route.jitterNanos(), 0, route.cut()) : route;
+        List<Rule> modelled = conditions.rules().stream()
+                .filter(rule -> !realLoss || !rule.isDistance())
+                .toList();
+        return new Conditions(modelled).route(sender, receiver);
     }
 
     /** Replaces the file in one step, and returns when every process that uses it obeys the new one. */

@@ -69,10 +69,10 @@ public final class InjectedLink extends ChannelDuplexHandler {
         connectedNanos = nowNanos + roundTripNanos();
         ConditionsFile file = injection.current(nowNanos);
         Party other = file.nodes().get(remote);
-        boolean lossy = file.realLoss()
+        boolean far = file.realLoss()
                 && other != null
                 && !other.region().equals(injection.self().region());
-        context.connect(to, lossy ? new InetSocketAddress(ConditionsFile.LOSSY_HOST, 0) : from, promise);
+        context.connect(far ? new InetSocketAddress(ConditionsFile.FAR_HOST, remote.port()) : to, from, promise);
     }
 
     @Override

@@ -35,6 +35,10 @@ public final class Injection {
         this.current = ConditionsFile.read(file);
     }
 
+    public Conditions conditions() {
+        return current(System.nanoTime()).conditions();
+    }
+
     Party self() {
         return self;
     }

@@ -43,6 +43,11 @@ public record Rule(Kind kind, String from, String to, double amount) {
         }
     }
 
+    /** Whether it sets the delay, jitter or loss between all regions. */
+    boolean isDistance() {
+        return kind != Kind.CUT && from.equals(ANYONE) && to.equals(ELSEWHERE);
+    }
+
     boolean covers(Party sender, Party receiver) {
         return matches(from, sender, receiver) && matches(to, receiver, sender);
     }
@@ -57,7 +62,7 @@ public record Rule(Kind kind, String from, String to, double amount) {
 
     /** In words, for people. */
     public String describe() {
-        String sides = from.equals(ANYONE) && to.equals(ELSEWHERE) ? "between regions" : "from " + from + " to " + to;
+        String sides = isDistance() ? "between regions" : "from " + from + " to " + to;
         return switch (kind) {
             case DELAY, JITTER -> number() + " ms " + kind.word() + " " + sides;
             case LOSS -> number() + "% loss " + sides;

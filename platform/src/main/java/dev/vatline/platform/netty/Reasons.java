@@ -7,11 +7,15 @@ import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Says why a connection ended, in words for an operator. */
 final class Reasons {
     private static final int MOST_CAUSES = 16;
+
+    /** How Netty's native code begins a message: {@code recvAddress(..) failed with error(-104): }. */
+    private static final Pattern SYSTEM_CALL = Pattern.compile("^\\w+\\(\\.\\.\\) failed[^:]*: ");
 
     private Reasons() {}
 
@@ -31,7 +35,10 @@ final class Reasons {
             case Throwable _
             when causes.stream().anyMatch(CertificateException.class::isInstance) ->
                 "the other side's certificate is not from this cluster's authority";
-            case Throwable root -> root.getMessage() == null ? root.toString() : root.getMessage();
+            case Throwable root ->
+                root.getMessage() == null
+                        ? root.toString()
+                        : SYSTEM_CALL.matcher(root.getMessage()).replaceFirst("");
         };
     }
 }

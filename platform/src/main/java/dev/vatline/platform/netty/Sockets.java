@@ -40,11 +40,7 @@ final class Sockets {
     }
 
     static Channel dialling() {
-        Channel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
-        if (EPOLL) {
-            channel.config().setOption(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true);
-        }
-        return channel;
+        return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
     static void tune(Channel channel) {
