@@ -48,7 +48,8 @@ public final class FarLink {
     }
 
     private static int run(String[] command) throws IOException, InterruptedException {
-        if (Tools.run("sh", "-c", "PATH=$PATH:/usr/sbin:/sbin ip -o link show up").contains(":")) {
+        if (Tools.run("sh", "-c", "PATH=$PATH:/usr/sbin:/sbin ip -o link show up")
+                .contains(":")) {
             throw new IllegalStateException("the far link runs only in a new network namespace");
         }
         var tunnel = new Tunnel(DEVICE);
