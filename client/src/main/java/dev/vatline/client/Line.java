@@ -66,6 +66,12 @@ final class Line implements Connection.Listener {
         dialled.send(new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion()).encode());
     }
 
+    /** Makes a new connection to the same node. */
+    void reopen() {
+        route.tryNext(address);
+        lost("an older connection took its place");
+    }
+
     void hangUp() {
         Connection old = connection;
         connection = null;
@@ -171,6 +177,7 @@ final class Line implements Connection.Listener {
             }
         }
         if (route.isHolder(node)) {
+            route.reached(node);
             send(new ToNode.Attach(route.kernel()));
             open = true;
             owner.opened();

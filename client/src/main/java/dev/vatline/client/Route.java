@@ -90,6 +90,12 @@ final class Route {
                 : null;
     }
 
+    /** If this holder fails, the search goes on with the one after it. */
+    void reached(int holder) {
+        List<Integer> holders = map().kernel(kernel).holders();
+        attempt = (holders.indexOf(holder) + 1) % holders.size();
+    }
+
     void tryNext(@Nullable Address address) {
         hint = address;
     }

@@ -163,6 +163,10 @@ final class Session implements Line.Owner {
                         handle(event);
                     }
                 }
+                case ToClient.Displaced _ -> {
+                    line.reopen();
+                    return;
+                }
                 case ToClient.Ended(String reason) -> {
                     end(leaving && outbox.isEmpty() ? Failures.CLOSED : Failures.unknown("SessionEnded", reason));
                     return;

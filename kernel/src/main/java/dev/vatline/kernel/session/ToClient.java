@@ -20,6 +20,12 @@ public sealed interface ToClient {
     /** This incarnation is over. The kernel ignores the rest of the connection. */
     record Ended(String reason) implements ToClient {}
 
+    /**
+     * Another connection of this incarnation has attached, perhaps one that the client had given up and whose packets were
+     * delayed. The kernel ignores the rest of this one. The session is intact.
+     */
+    record Displaced() implements ToClient {}
+
     static byte[] encode(List<ToClient> messages) {
         return new Encoder().list(messages, ToClient::write).finish();
     }
@@ -34,6 +40,7 @@ public sealed interface ToClient {
             case Saved(long request) -> out.tag(1).number(request);
             case Numbered(long number, Event event) -> event.write(out.tag(2).number(number));
             case Ended(String reason) -> out.tag(3).text(reason);
+            case Displaced _ -> out.tag(4);
         }
     }
 
@@ -44,6 +51,7 @@ public sealed interface ToClient {
             case 1 -> new Saved(in.number());
             case 2 -> new Numbered(in.number(), Event.read(in));
             case 3 -> new Ended(in.text());
+            case 4 -> new Displaced();
             default -> throw Decoder.unknown("kernel message", tag);
         };
     }

@@ -116,11 +116,11 @@ public final class Clients {
         }
         Attachment earlier = sessions.attachment(session.id);
         if (earlier != null && returns && earlier.connection > attachment.connection) {
-            attachment.isOver = true;
+            dismiss(attachment, new ToClient.Displaced());
             return;
         }
         if (earlier != null && returns) {
-            detach(earlier);
+            dismiss(earlier, new ToClient.Displaced());
         } else if (earlier != null) {
             end(earlier, "another process has taken the session over");
         }
@@ -162,8 +162,11 @@ public final class Clients {
     }
 
     private void end(Attachment attachment, String reason) {
-        farewells.add(
-                new Output.ForClient(attachment.connection, ToClient.encode(List.of(new ToClient.Ended(reason)))));
+        dismiss(attachment, new ToClient.Ended(reason));
+    }
+
+    private void dismiss(Attachment attachment, ToClient farewell) {
+        farewells.add(new Output.ForClient(attachment.connection, ToClient.encode(List.of(farewell))));
         detach(attachment);
     }
 
