@@ -219,8 +219,12 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
         Shard owner = node.shardOf(kernel);
         shard = owner;
         // From here on only the new loop touches this object.
-owner.loop.execute(() -> { charterChanged(); if (!(stage instanceof Waiting)) { return; }
-owner.clients.add(this);
+        owner.loop.execute(() -> {
+            charterChanged();
+            if (!(stage instanceof Waiting)) {
+                return;
+            }
+            owner.clients.add(this);
             Host host = owner.hosts.get(kernel);
             if (host != null) {
                 host.attach(this);

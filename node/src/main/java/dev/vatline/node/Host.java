@@ -186,6 +186,8 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         }
         if (isServing()) {
             LOG.info("Leading {} in term {}", Charter.show(group), term);
+            PeerMessage.Leader news = leader();
+            node.shards.forEach(each -> each.loop.execute(() -> each.announce(news)));
         }
         placeWaitingClients();
     }

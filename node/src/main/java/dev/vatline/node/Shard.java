@@ -108,6 +108,12 @@ final class Shard implements Channels.Events {
         }
     }
 
+    /** Saves this node's peers the wait for an old leader that has gone silent. */
+    void announce(PeerMessage.Leader leader) {
+        routes.told(leader.node(), leader);
+        channels.broadcast(leader);
+    }
+
     /** Logs what another party did wrong, but not so often that it could fill the disk. */
     void complain(String complaint) {
         if (++complaints <= COMPLAINTS_PER_TICK) {

@@ -47,7 +47,7 @@ public final class Desk {
         }
     }
 
-    private record Question(Round round, int node, Loop.Timer timer) {}
+    private record Question(Round round, int node, Loop.Timer timer, boolean isRepeated) {}
 
     private final Loop loop;
     private final Self self;
@@ -85,10 +85,16 @@ public final class Desk {
         finish(id, answer);
     }
 
-    /** A node that refuses connections need not be waited for. */
+    /** The connection may have died long ago, so one new one is tried. A node that refuses that is not waited for. */
     public void lost(int node) {
         for (Map.Entry<Long, Question> entry : List.copyOf(questions.entrySet())) {
-            if (entry.getValue().node == node) {
+            Question question = entry.getValue();
+            if (question.node != node) {
+                continue;
+            }
+            if (!question.isRepeated && send(entry.getKey(), question.round, node)) {
+                questions.put(entry.getKey(), new Question(question.round, node, question.timer, true));
+            } else {
                 finish(entry.getKey(), null);
             }
         }
@@ -123,15 +129,21 @@ public final class Desk {
         while (round.unanswered < MAX_QUESTIONS && !round.unasked.isEmpty()) {
             int node = round.unasked.remove();
             long id = ++lastQuestion;
-            if (channels.send(node, Lane.LINKS, new PeerMessage.Ask(id, round.request), true)) {
+            if (send(id, round, node)) {
                 round.unanswered++;
-                questions.put(id, new Question(round, node, loop.schedule(PATIENCE_NANOS, () -> finish(id, null))));
+                questions.put(
+                        id, new Question(round, node, loop.schedule(PATIENCE_NANOS, () -> finish(id, null)), false));
             }
         }
         if (round.unanswered == 0) {
             rounds--;
             round.then.accept(round.answers);
         }
+    }
+
+    private boolean send(long id, Round round, int node) {
+        channels.hurry(node, Lane.LINKS);
+        return channels.send(node, Lane.LINKS, new PeerMessage.Ask(id, round.request), true);
     }
 
     private void finish(long id, @Nullable AdminReply answer) {

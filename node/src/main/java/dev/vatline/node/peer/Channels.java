@@ -94,6 +94,11 @@ public final class Channels {
         return open.size();
     }
 
+    /** Lets the next message to a node connect at once, however recently that failed. */
+    public void hurry(int node, Lane lane) {
+        channel(node, lane).retryAtMillis = Long.MIN_VALUE;
+    }
+
     /** Starts to connect if need be, and returns whether a packet would leave at once. */
     public boolean warm(int node, Lane lane) {
         Line line = node == self.id() ? null : line(node, lane);
@@ -190,12 +195,12 @@ public final class Channels {
     /** A working line is never swapped for another, since packets could then overtake each other. */
     private void adopt(Line line, Origin origin) {
         if (isStopped) {
-line.close("this node is stopping");
-}
-if (line.isClosed()) {
-// Its listener can hear of the close before this task runs.
-return;
-}
+            line.close("this node is stopping");
+        }
+        if (line.isClosed()) {
+            // Its listener can hear of the close before this task runs.
+            return;
+        }
         open.add(line);
         Line earlier = accepted.put(origin, line);
         if (earlier != null) {

@@ -51,9 +51,11 @@ final class Line implements Connection.Listener, Sender {
         return isAnswered;
     }
 
-    boolean isClosed() { return isClosed; }
+    boolean isClosed() {
+        return isClosed;
+    }
 
-/** Returns false if the packet was dropped. */
+    /** Returns false if the packet was dropped. */
     boolean send(byte[] packet, boolean isAwaited) {
         largestPacketBytes = Math.max(largestPacketBytes, packet.length);
         if (isAwaited && awaitedSinceMillis == NEVER) {

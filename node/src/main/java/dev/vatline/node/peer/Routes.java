@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 
 /**
- * One loop's beliefs about who leads each group that it talks to. Nothing announces a new leader, and nothing is sent
- * while all is well. A route that owes an answer and stays silent is checked: first its leader is asked whether it still
+ * One loop's beliefs about who leads each group that it talks to. Nothing is sent while all is well, and a new leader
+ * tells only the nodes that it is connected to. A route that owes an answer and stays silent is checked: first its leader is asked whether it still
  * leads, and then all its replicas are asked who does, until one knows.
  */
 public final class Routes {
@@ -96,10 +96,10 @@ public final class Routes {
 
     /** One of a group's replicas said who leads it. */
     public void told(int teller, PeerMessage.Leader leader) {
-        Route route = routes.get(leader.group());
-        if (route == null) {
+        if (self.charter().seat(leader.group()) == null) {
             return;
         }
+        Route route = route(leader.group());
         boolean isFirstHand = teller == leader.node();
         boolean isDoubted = route.isWaiting && silentMillis(route) >= ASK_ALL_AFTER_MILLIS;
         if (isFirstHand && teller == route.node) {
@@ -111,7 +111,9 @@ public final class Routes {
                 && (leader.term() > route.term || (isFirstHand && isDoubted))) {
             route.node = leader.node();
             route.term = leader.term();
-            startWaiting(route);
+            if (route.isWaiting) {
+                startWaiting(route);
+            }
             resendIf(true, route);
         } else if (teller == route.node) {
             if (!route.isWaiting) {

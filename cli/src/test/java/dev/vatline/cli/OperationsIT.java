@@ -1,0 +1,225 @@
+package dev.vatline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.examples.settlement.Account;
+import dev.vatline.examples.settlement.Bank;
+import dev.vatline.examples.settlement.Branch;
+import dev.vatline.platform.Address;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operations.md on real processes: founds a cluster by hand, and changes it while money is deposited. */
+class OperationsIT {
+    private static final List<String> FOUNDERS = List.of("eu-1", "eu-2", "eu-3");
+
+    private record Result(int exitCode, String output) {}
+
+    @TempDir
+    Path folder;
+
+    private final Map<String, Address> addresses = new LinkedHashMap<>();
+    private final Map<String, Process> processes = new LinkedHashMap<>();
+    private String digestLine;
+
+    @AfterEach
+    void killNodes() throws InterruptedException {
+        for (Process process : processes.values()) {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    @Timeout(300)
+    void aClusterIsFoundedChangedAndSecuredUnderLoad() throws Exception {
+        found();
+        assertThat(operate("token", "create", "teller", file("teller.token"), "--names", "bank*"))
+                .contains("Created");
+        try (Client admin = connect("admin.token")) {
+            admin.await(
+                    admin.create("bank", Bank.class, Blueprint.of(Branch.class).onKernel(1)));
+        }
+        try (Client teller = connect("teller.token")) {
+            Account account = teller.lookup("bank", Bank.class).open("ann");
+            AtomicBoolean isDone = new AtomicBoolean();
+            CompletableFuture<Long> deposits = CompletableFuture.supplyAsync(
+                    () -> depositUntil(isDone, teller, account),
+                    task -> Thread.ofVirtual().start(task));
+
+            restartCleanly("eu-2");
+            addAndDrain("eu-4", "eu-1");
+            killAndReplace("eu-2", "eu-5");
+
+            isDone.set(true);
+            assertThat(deposits.get()).isPositive();
+            assertThat(operate("failures", "--json")).contains("\"failures\":[]");
+            operate("token", "revoke", "teller");
+            assertThat(teller.ended().get().getMessage()).contains("revoked");
+        }
+        assertThatThrownBy(() -> connect("teller.token")).hasMessageContaining("token");
+        assertSecretsAreKept();
+    }
+
+    private void found() throws Exception {
+        List<ServerSocket> held = new ArrayList<>();
+        for (int i = 1; i <= 5; i++) {
+            held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+            addresses.put("eu-" + i, new Address("127.0.0.1", held.getLast().getLocalPort()));
+        }
+        for (ServerSocket socket : held) {
+            socket.close();
+        }
+        run("authority", "create", file("secrets"), "eu-1", "eu-2", "eu-3", "eu-4", "eu-5");
+        digestLine = run("token", "first", file("admin.token")).output;
+        for (String name : FOUNDERS) {
+            start(name);
+        }
+        assertThat(operate("status", "--wait", "60")).contains("is healthy: nodes 3, kernels 3");
+        assertThat(run("node", file("eu-1.toml")).output).contains("is in use by another node");
+        assertThat(attempt("nodes", "drain", "eu-1").output).contains("add a node there first");
+    }
+
+    private void restartCleanly(String name) throws Exception {
+        processes.get(name).destroy();
+        processes.get(name).waitFor();
+        assertThat(folder.resolve(name + ".log")).content().contains("Stopped");
+        assertThat(attempt("status", "--json")).satisfies(status -> {
+            assertThat(status.exitCode).isNotZero();
+            assertThat(status.output).contains(name + " does not answer");
+        });
+        start(name);
+        operate("status", "--wait", "60");
+    }
+
+    private void addAndDrain(String added, String drained) throws Exception {
+        start(added);
+        operate("nodes", "add", added, "eu", addresses.get(added).toString());
+        operate("status", "--wait", "60");
+        operate("nodes", "drain", drained);
+        assertThat(processes.get(drained).waitFor()).isZero();
+        operate("status", "--wait", "60");
+    }
+
+    private void killAndReplace(String dead, String added) throws Exception {
+        processes.get(dead).destroyForcibly().waitFor();
+        start(added);
+        String[] replace = {
+            "nodes", "replace", dead, added, addresses.get(added).toString()
+        };
+        while (attempt(replace).output.contains("was heard from moments ago")) {
+            Thread.sleep(500);
+        }
+        assertThat(operate("status", "--wait", "60")).contains(added).doesNotContain(dead);
+    }
+
+    private void assertSecretsAreKept() throws IOException {
+        for (String token : List.of("admin.token", "teller.token")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve(token))))
+                    .isEqualTo("rw-------");
+            String secret = Files.readString(folder.resolve(token)).strip();
+            for (String node : addresses.keySet()) {
+                assertThat(folder.resolve(node + ".log")).content().doesNotContain(secret);
+            }
+        }
+    }
+
+    /** Each deposit's result is the balance, so one that was lost or ran twice shows at once. */
+    private static long depositUntil(AtomicBoolean isDone, Client client, Account account) {
+        long balance = 0;
+        while (!isDone.get()) {
+            assertThat(client.await(account.deposit(1))).isEqualTo(++balance);
+        }
+        return balance;
+    }
+
+    private void start(String name) throws IOException {
+        String nodes = FOUNDERS.stream()
+                .map(node -> "{ name = '%s', region = 'eu', address = '%s' }".formatted(node, addresses.get(node)))
+                .collect(Collectors.joining(", "));
+        Files.writeString(folder.resolve(name + ".toml"), """
+                name = "%1$s"
+                region = "eu"
+                listen = "%2$s"
+                data = "data-%1$s"
+                tls = { authority = "secrets/authority.pem", certificate = "secrets/%1$s.pem", key = "secrets/%1$s.key" }
+                tuning = { check_in = "500ms" }
+
+                [cluster]
+                name = "tidewater"
+                nodes = [%3$s]
+                %4$s
+                """.formatted(name, addresses.get(name), nodes, digestLine));
+        ProcessBuilder builder = new ProcessBuilder(
+                        System.getProperty("vatline.launcher"), "node", file(name + ".toml"))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        folder.resolve(name + ".log").toFile()));
+        builder.environment().put("VATLINE_JAVA_OPTIONS", "-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1");
+        processes.put(name, builder.start());
+    }
+
+    private Client connect(String tokenFile) throws IOException {
+        return Client.connect(ClientOptions.of(
+                        List.copyOf(addresses.values()),
+                        folder.resolve("secrets/authority.pem"),
+                        Files.readString(folder.resolve(tokenFile)))
+                .withPatience(Duration.ofSeconds(60)));
+    }
+
+    private String operate(String... arguments) {
+        Result result = attempt(arguments);
+        assertThat(result.exitCode).as(result.output).isZero();
+        return result.output;
+    }
+
+    private Result attempt(String... arguments) {
+        String nodes = addresses.values().stream().map(Address::toString).collect(Collectors.joining(","));
+        Stream<String> cluster = Stream.of(
+                "--connect", nodes, "--authority", file("secrets/authority.pem"), "--token-file", file("admin.token"));
+        return run(Stream.concat(Stream.of(arguments), cluster).toArray(String[]::new));
+    }
+
+    /** Runs a command in this process, which is a second quicker than starting one. */
+    private static Result run(String... arguments) {
+        PrintStream out = System.out;
+        PrintStream err = System.err;
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        try (PrintStream capture = new PrintStream(output, true, StandardCharsets.UTF_8)) {
+            System.setOut(capture);
+            System.setErr(capture);
+            int exitCode = Main.commandLine().execute(arguments);
+            return new Result(exitCode, output.toString(StandardCharsets.UTF_8));
+        } finally {
+            System.setOut(out);
+            System.setErr(err);
+        }
+    }
+
+    private String file(String name) {
+        return folder.resolve(name).toString();
+    }
+}

@@ -1,0 +1,110 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class KernelDriverTest {
+    interface Door extends Remote {
+        void enter();
+
+        Promise<Integer> unlock();
+    }
+
+    static final class LockedDoor extends Durable<Void> implements Door {
+        private boolean isUnlocked;
+        private int entered;
+
+        @Override
+        public void enter() {
+            if (!isUnlocked) {
+                throw new Refusal("locked");
+            }
+            entered++;
+        }
+
+        @Override
+        public Promise<Integer> unlock() {
+            isUnlocked = true;
+            return Promise.of(entered);
+        }
+    }
+
+    private final World world = World.plan().regions("east", "west").start();
+    private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
+            .client();
+
+    @Test
+    void nothingLeavesALeaderThatCannotCommit() {
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", 3));
+        world.settle();
+        SimulatedNode leader = world.node("west-0");
+        for (String follower : List.of("west-1", "west-2")) {
+            world.network().freeze(leader.host(), world.node(follower).host());
+        }
+        CompletableFuture<Long> count = client.future(tally.count(1));
+        world.run(Duration.ofMillis(300));
+        assertThat(count).isNotDone();
+
+        leader.destroy();
+        world.heal();
+        assertThat(world.await(count)).isEqualTo(1);
+    }
+
+    @Test
+    void aBurstSharesItsCommits() {
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", 3));
+        Operator operator = new Operator(world, "east");
+        long before = operator.health().lead(3).report().commits();
+        List<Promise<Long>> counts =
+                LongStream.rangeClosed(1, 2000).mapToObj(tally::count).toList();
+
+        assertThat(client.await(counts.getLast())).isEqualTo(2000);
+        assertThat(operator.health().lead(3).report().commits() - before).isLessThan(40);
+    }
+
+    @Test
+    void anOperatorRetriesAndDismissesFailuresDurably() {
+        Door door =
+                client.create("door", Door.class, Blueprint.of(LockedDoor.class).onKernel(4));
+        door.enter();
+        door.enter();
+        assertThat(client.await(door.unlock())).isZero();
+        Operator operator = new Operator(world, "east");
+        List<Unobserved> failures = failures(operator);
+        assertThat(failures).extracting(failure -> failure.failure().message()).containsExactly("locked", "locked");
+
+        AdminRequest retry = new AdminRequest.Retry(4, failures.getFirst().id());
+        assertThat(operator.ask(retry)).isEqualTo(new AdminReply.Done());
+        assertThat(operator.ask(new AdminRequest.Dismiss(4, failures.getLast().id())))
+                .isEqualTo(new AdminReply.Done());
+        world.leaderOf(4).destroy();
+
+        assertThat(client.await(door.unlock())).isEqualTo(1);
+        assertThat(failures(operator)).isEmpty();
+        assertThat(operator.ask(retry)).isInstanceOf(AdminReply.Refused.class);
+        assertThat(operator.ask(new AdminRequest.Retry(99, 1))).isInstanceOf(AdminReply.Refused.class);
+    }
+
+    private static List<Unobserved> failures(Operator operator) {
+        return ((AdminReply.Failures) operator.ask(new AdminRequest.ListFailures()))
+                .kernels().stream()
+                        .flatMap(kernel -> kernel.failures().stream())
+                        .toList();
+    }
+}

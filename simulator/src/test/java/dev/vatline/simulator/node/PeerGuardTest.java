@@ -1,0 +1,78 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.PeerMessage.Hello;
+import dev.vatline.platform.Peer;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each guard on a connection between nodes, shown refusing. */
+class PeerGuardTest {
+    /** A loop that the real node does not have, so that its own connections are left alone. */
+    private static final int LOOP = 5;
+
+    private final World world = World.plan().regions("east", "west").start();
+    private final String cluster = world.node("east-0").charter().map().cluster();
+    private final long fingerprint = world.node("east-0").charter().fingerprint();
+
+    @Test
+    void refusesANodeOfAnotherCluster() {
+        assertRefused(
+                "west-0", new Hello(1, fingerprint, "other", "east-0", 1, LOOP, Lane.LINKS), "different clusters");
+        assertRefused(
+                "west-0", new Hello(1, fingerprint + 1, cluster, "east-0", 9, LOOP, Lane.LINKS), "settings differ");
+    }
+
+    @Test
+    void refusesAnotherVersionAStrangerAndAWrongAddress() {
+        assertRefused("west-0", new Hello(2, fingerprint, cluster, "east-0", 1, LOOP, Lane.LINKS), "versions differ");
+        assertRefused("stranger", hello("east-0"), "not in the cluster's map");
+        assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
+        assertRefused("west-0", new PeerMessage.CheckIn(), "not a hello");
+    }
+
+    @Test
+    void aClientCannotSpeakAsANode() {
+        Probe probe = new Probe(world, "east-0", new Peer.Client());
+        probe.send(new PeerMessage.LinkPacket(0, 3, 1, 0, false, new byte[8]).encode());
+
+        assertThat(probe.refusal().message()).contains("unknown kind");
+    }
+
+    @Test
+    void aMalformedPacketCostsOnlyItsConnection() {
+        Traffic traffic = new Traffic(world);
+        byte[] rubbish = {-1, -1, -1};
+        for (byte[] packet : List.of(
+                rubbish,
+                new PeerMessage.LinkPacket(0, 3, 0, 0, false, rubbish).encode(),
+                new PeerMessage.LinkPacket(0, 0, 0, 0, false, rubbish).encode(),
+                new PeerMessage.Replication(0, rubbish).encode(),
+                new PeerMessage.CharterCopy(rubbish).encode(),
+                new PeerMessage.Ask(1, rubbish).encode())) {
+            Probe probe = new Probe(world, "east-0", new Peer.Node("west-0"));
+            probe.send(hello("east-0").encode()).send(packet);
+
+            assertThat(PeerMessage.decode(probe.lastWords())).isInstanceOf(PeerMessage.Refused.class);
+        }
+        traffic.finish();
+
+        assertThat(traffic.takeWorst()).isLessThan(Duration.ofMillis(150));
+    }
+
+    private Hello hello(String to) {
+        return new Hello(PeerMessage.VERSION, fingerprint, cluster, to, 1, LOOP, Lane.LINKS);
+    }
+
+    private void assertRefused(String name, PeerMessage first, String reason) {
+        Probe probe = new Probe(world, "east-0", new Peer.Node(name)).send(first.encode());
+
+        assertThat(((PeerMessage.Refused) PeerMessage.decode(probe.lastWords())).reason())
+                .contains(reason);
+    }
+}

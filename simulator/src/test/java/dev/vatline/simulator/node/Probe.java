@@ -1,0 +1,68 @@
+package dev.vatline.simulator.node;
+
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.Peer;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A bare connection to a node, for saying what no real client or node would. */
+final class Probe implements Connection.Listener {
+    private final World world;
+    private final Connection connection;
+    private final List<byte[]> heard = new ArrayList<>();
+    private boolean isClosed;
+
+    Probe(World world, String node, Peer identity) {
+        this.world = world;
+        String name = "probe-" + world.hosts().size();
+        String region = world.node(node).host().region();
+        Loop loop = world.clientProcess(name, region).loop();
+        connection = world.network().addHost(name + "-bare", region, identity).dial(Host.addressOf(node), loop, this);
+    }
+
+    /** A client that has said hello, and has been answered. */
+    static Probe client(World world, String node, String token) {
+        Probe probe = new Probe(world, node, new Peer.Client());
+        probe.send(new ToNode.Hello(ToNode.VERSION, "", token, 0).encode());
+        world.runUntil(() -> !probe.heard.isEmpty());
+        return probe;
+    }
+
+    Probe send(byte[] packet) {
+        connection.send(packet);
+        return this;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    FromNode last() {
+        return FromNode.decode(heard.getLast());
+    }
+
+    /** Waits for the node to close the connection, and returns the last thing that it said. */
+    byte[] lastWords() {
+        world.runUntil(() -> isClosed);
+        return heard.getLast();
+    }
+
+    FromNode.Refused refusal() {
+        return (FromNode.Refused) FromNode.decode(lastWords());
+    }
+
+    @Override
+    public void received(Connection from, byte[] packet) {
+        heard.add(packet);
+    }
+
+    @Override
+    public void closed(Connection from, String reason) {
+        isClosed = true;
+    }
+}
