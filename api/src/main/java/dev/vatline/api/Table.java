@@ -48,6 +48,9 @@ public interface Table<K, V> {
     /** The rows whose key is a record that starts with these components, or is a string that starts with this text. */
     Cursor startingWith(Object... parts);
 
-    /** Reads up to {@code limit} rows, which is at most 10,000. It sees the changes of this turn. */
+    /**
+     * Reads up to {@code limit} rows, which is at most 10,000, and fewer once they pass 4 MiB. It sees the changes of
+     * this turn.
+     */
     Page<K, V> read(Cursor cursor, int limit);
 }

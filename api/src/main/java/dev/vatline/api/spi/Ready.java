@@ -29,9 +29,7 @@ public sealed interface Ready<T extends @Nullable Object> extends Promise<T> {
 
         @Override
         public <R extends Remote> R as(Class<R> type) {
-            return value instanceof Promise<?> inner
-                    ? inner.as(type)
-                    : type.cast(Objects.requireNonNull(value, "the promise's value is null"));
+            return type.cast(Objects.requireNonNull(value, "the promise's value is null"));
         }
     }
 

@@ -6,17 +6,38 @@ import dev.vatline.api.Table;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.value.Handle;
 import dev.vatline.runtime.value.References;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnScope;
+import java.util.List;
 
 /**
  * Makes and ends the vats of one kernel.
  *
  * @param fetching the programs that have been asked for, so that many vats cause one transfer
  */
-record Builder(Table<String, Installation> installed, Table<String, Promise<Void>> fetching, Hosts hosts, Waits waits) {
+record Builder(
+        Table<String, Installation> installed,
+        Table<String, byte[]> jars,
+        Table<String, Promise<Void>> fetching,
+        Hosts hosts,
+        Waits waits) {
+    void install(String program, Installation wanted, List<byte[]> sent) {
+        for (byte[] jar : sent) {
+            String digest = Jar.digest(jar);
+            if (!jars.containsKey(digest)) {
+                jars.put(digest, jar);
+            }
+        }
+        Installation before = installed.getOrDefault(program, wanted);
+        if (sent.isEmpty() && !jars.containsKey(wanted.current())) {
+            throw new Refusals.NoSuchProgram(program);
+        }
+        installed.put(program, wanted.following(before));
+    }
+
     Remote build(Order order) {
         String program = order.program();
         if (!program.isEmpty() && !installed.containsKey(program)) {

@@ -21,7 +21,7 @@ interface HostSteps {
 
     Remote constructed(Remote root, Promise<Remote> construction);
 
-    Promise<ProgramInfo> staged(String program);
+    Promise<ProgramInfo> staged(String program, List<Promise<Void>> pushes);
 
-    Promise<ProgramInfo> switched(String program);
+    Promise<ProgramInfo> switched(String program, List<Promise<Void>> pushes);
 }

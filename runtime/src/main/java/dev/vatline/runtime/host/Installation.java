@@ -14,11 +14,12 @@ import java.util.stream.Stream;
 public record Installation(String current, Optional<String> staged, List<String> earlier, List<String> reach) {
     private static final int EARLIER_VERSIONS = 16;
 
-    Installation next(String nextCurrent, Optional<String> nextStaged, List<String> nextReach) {
-        List<String> ran = Stream.concat(Stream.of(current), earlier.stream())
-                .filter(digest -> !digest.equals(nextCurrent))
+    /** This, remembering the versions that ran before it. */
+    Installation following(Installation before) {
+        List<String> ran = Stream.concat(Stream.of(before.current), before.earlier.stream())
+                .filter(digest -> !digest.equals(current))
                 .limit(EARLIER_VERSIONS)
                 .toList();
-        return new Installation(nextCurrent, nextStaged, ran, nextReach);
+        return new Installation(current, staged, ran, reach);
     }
 }

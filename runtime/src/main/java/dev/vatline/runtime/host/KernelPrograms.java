@@ -8,7 +8,6 @@ import dev.vatline.kernel.turn.Turn;
 import dev.vatline.kernel.turn.Value;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.program.LoadedProgram;
-import dev.vatline.runtime.program.Meter;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.value.Outcomes;
@@ -76,7 +75,7 @@ public final class KernelPrograms implements Programs {
     private Turn runDeployed(Delivery delivery) {
         Installed program = installed(delivery);
         TurnRunner first = new TurnRunner(new TurnScope(delivery), program.current());
-        Turn turn = metered(first);
+        Turn turn = first.run(directories);
         if (first.progress() == TurnRunner.Progress.STARTED) {
             return turn;
         }
@@ -89,17 +88,12 @@ public final class KernelPrograms implements Programs {
         }
         for (String digest : others) {
             TurnRunner other = new TurnRunner(new TurnScope(delivery), load(digest, delivery));
-            Turn attempt = metered(other);
+            Turn attempt = other.run(directories);
             if (other.progress() == TurnRunner.Progress.STARTED) {
                 return attempt;
             }
         }
         return turn;
-    }
-
-    private Turn metered(TurnRunner runner) {
-        Meter.current().start();
-        return runner.run(directories);
     }
 
     private Installed installed(Delivery delivery) {

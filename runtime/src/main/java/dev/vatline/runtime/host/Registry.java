@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.program.Jar;
@@ -84,18 +85,28 @@ record Registry(
         return change(name, before, before.digests(), target, before.reach());
     }
 
-    Promise<ProgramInfo> staged(String name) {
+    Promise<ProgramInfo> staged(String name, List<Promise<Void>> pushes) {
+        if (!pushes.stream().allMatch(Promise::succeeded)) {
+            // A kernel lacks the new version, so none may switch to it.
+            return switched(name, pushes);
+        }
         Registration at = registration(name);
         int previous = at.staged() == at.current() ? at.previous() : at.current();
         programs.put(name, new Registration(at.digests(), at.staged(), previous, 0, true, at.kernels(), at.reach()));
-        return pushToAll(name, at, false).switched(name);
+        List<Promise<Void>> switches = pushToAll(name, at, false);
+        return waits.after(switches, null).switched(name, switches);
     }
 
-    Promise<ProgramInfo> switched(String name) {
+    Promise<ProgramInfo> switched(String name, List<Promise<Void>> pushes) {
         Registration at = registration(name);
         programs.put(
                 name, new Registration(at.digests(), at.current(), at.previous(), 0, false, at.kernels(), at.reach()));
-        return info(name);
+        Optional<Failure> failure =
+                pushes.stream().flatMap(push -> push.failure().stream()).findFirst();
+        return failure.isEmpty()
+                ? info(name)
+                : Promise.failed(new Refusals.UpgradeRefused("the change did not reach every kernel, so repeat it: "
+                        + failure.get().getMessage()));
     }
 
     Promise<Void> subscribe(String name, int kernel) {
@@ -113,11 +124,7 @@ record Registry(
                             kernels,
                             at.reach()));
         }
-        return install(name, kernel, List.of(at.current(), at.staged()));
-    }
-
-    Promise<Void> push(String name, int kernel, boolean withJars) {
-        return install(name, kernel, withJars ? List.of(registration(name).staged()) : List.of());
+        return push(name, kernel, true);
     }
 
     List<ProgramInfo> list() {
@@ -131,23 +138,23 @@ record Registry(
         programs.put(
                 name,
                 new Registration(digests, before.current(), before.previous(), target, true, before.kernels(), reach));
-        return pushToAll(name, before, true).staged(name);
+        List<Promise<Void>> pushes = pushToAll(name, before, true);
+        return waits.after(pushes, null).staged(name, pushes);
     }
 
     /** Each push is a turn of its own, so that no turn holds a jar for every kernel. */
-    private HostSteps pushToAll(String name, Registration at, boolean withJars) {
+    private List<Promise<Void>> pushToAll(String name, Registration at, boolean withJars) {
         Host self = hosts.at(hosts.ownKernel());
-        return waits.after(
-                at.kernels().stream()
-                        .map(kernel -> self.push(name, kernel, withJars))
-                        .toList(),
-                null);
+        return at.kernels().stream()
+                .map(kernel -> self.push(name, kernel, withJars))
+                .toList();
     }
 
-    private Promise<Void> install(String name, int kernel, List<Integer> versionsToSend) {
+    Promise<Void> push(String name, int kernel, boolean withJars) {
         Registration at = registration(name);
-        List<byte[]> sent = versionsToSend.stream()
-                .filter(version -> version > 0)
+        List<byte[]> sent = Stream.of(at.current(), at.staged())
+                .filter(version -> withJars && version > 0)
+                .distinct()
                 .map(version -> Objects.requireNonNull(jars.get(at.digest(version))))
                 .toList();
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));

@@ -7,7 +7,6 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.Grant;
-import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.Schema;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -162,10 +161,7 @@ public final class SystemObject extends Durable<HostSteps> implements Host, Host
     @Override
     public Promise<Void> install(
             String program, String current, Optional<String> staged, List<String> reach, List<byte[]> sent) {
-        requireHost();
-        sent.forEach(jar -> jars.put(Jar.digest(jar), jar));
-        Installation first = new Installation(current, staged, List.of(), reach);
-        installed.put(program, installed.getOrDefault(program, first).next(current, staged, reach));
+        builder().install(program, new Installation(current, staged, List.of(), reach), sent);
         kernelPrograms.forget(program);
         return Promise.done();
     }
@@ -242,13 +238,13 @@ public final class SystemObject extends Durable<HostSteps> implements Host, Host
     }
 
     @Override
-    public Promise<ProgramInfo> staged(String program) {
-        return registry().staged(program);
+    public Promise<ProgramInfo> staged(String program, List<Promise<Void>> pushes) {
+        return registry().staged(program, pushes);
     }
 
     @Override
-    public Promise<ProgramInfo> switched(String program) {
-        return registry().switched(program);
+    public Promise<ProgramInfo> switched(String program, List<Promise<Void>> pushes) {
+        return registry().switched(program, pushes);
     }
 
     @Override
@@ -273,7 +269,7 @@ public final class SystemObject extends Durable<HostSteps> implements Host, Host
 
     private Builder builder() {
         requireHost();
-        return new Builder(installed, fetching, hosts, this::waitFor);
+        return new Builder(installed, jars, fetching, hosts, this::waitFor);
     }
 
     private Registry registry() {

@@ -67,6 +67,11 @@ public final class LoadedProgram implements Code {
     }
 
     @Override
+    public void startBudget() {
+        Meter.current().start();
+    }
+
+    @Override
     public void checkBudget() {
         Meter.current().throwIfAborted();
     }

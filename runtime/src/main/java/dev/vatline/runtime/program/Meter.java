@@ -58,7 +58,7 @@ public final class Meter {
         return CURRENT.get();
     }
 
-    public void start() {
+    void start() {
         steps = 0;
         untilCheck = STEPS_BETWEEN_CHECKS;
         depth = 0;

@@ -23,6 +23,9 @@ final class Cbor {
 
     static final int MAX_DEPTH = 100;
 
+    /** One byte can be read as an object of fifty, so a limit on bytes alone would not bound memory. */
+    static final int MAX_ITEMS = 1_000_000;
+
     /** Arithmetic on a number with a larger scale or more digits could take a kernel's thread for minutes. */
     static final int MAX_NUMBER_BITS = 4096;
 
@@ -54,6 +57,12 @@ final class Cbor {
                     ValueException.Kind.TOO_LARGE, "a number has more than " + MAX_NUMBER_BITS + " bits");
         }
         return number;
+    }
+
+    static ValueException tooManyItems() {
+        return new ValueException(
+                ValueException.Kind.TOO_LARGE,
+                "a value has more than " + MAX_ITEMS + " items: use a table, or several messages");
     }
 
     static ValueException tooDeep() {

@@ -72,7 +72,7 @@ public final class RecordShape implements Shape {
         }
         for (int i = 0; i < values.length; i++) {
             if (!present[i]) {
-                values[i] = shapes.get(i).ofAbsent();
+                values[i] = in.absent(shapes.get(i));
             }
         }
         return record.make(values);

@@ -14,6 +14,7 @@ public final class ValueReader {
     private final CBORParser in;
     private final long[] references;
     private final Scope scope;
+    private int items;
 
     private ValueReader(CBORParser in, long[] references, Scope scope) {
         this.in = in;
@@ -38,6 +39,7 @@ public final class ValueReader {
 
     /** Reads the current item. */
     public @Nullable Object value(Shape shape) {
+        count();
         return isNull() && in.getCurrentTag() != Cbor.SETTLED_NULL_TAG ? shape.ofNull() : shape.read(this);
     }
 
@@ -75,6 +77,19 @@ public final class ValueReader {
         String name = in.currentName();
         next();
         return name;
+    }
+
+    /** What stands for an item that is not there. */
+    @Nullable
+    Object absent(Shape shape) {
+        count();
+        return shape.ofAbsent();
+    }
+
+    private void count() {
+        if (++items > Cbor.MAX_ITEMS) {
+            throw Cbor.tooManyItems();
+        }
     }
 
     void skip() {

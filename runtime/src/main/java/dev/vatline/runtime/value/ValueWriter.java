@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
@@ -38,6 +39,7 @@ public final class ValueWriter {
     private int referenceCount;
     private @Nullable Map<Long, Integer> referenceIndexes;
     private int depth;
+    private int itemCount;
 
     private ValueWriter(Scope scope) {
         this.scope = scope;
@@ -96,6 +98,9 @@ public final class ValueWriter {
     }
 
     public void value(@Nullable Object value) {
+        if (++itemCount > Cbor.MAX_ITEMS) {
+            throw Cbor.tooManyItems();
+        }
         switch (value) {
             case null -> out.writeNull();
             case String text -> out.writeString(text);
@@ -152,6 +157,9 @@ public final class ValueWriter {
     }
 
     private void items(Collection<?> items) {
+        if (items instanceof PriorityQueue) {
+            throw ValueException.unsupported("a PriorityQueue would lose its order: use a NavigableSet or a table");
+        }
         if (items instanceof SortedSet<?> sorted) {
             requireNaturalOrder(sorted.comparator());
         }

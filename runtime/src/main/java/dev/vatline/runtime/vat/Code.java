@@ -15,6 +15,9 @@ public interface Code {
      */
     Class<?> durableClass(String savedName);
 
+    /** Starts a new budget. Loading an object has one, and its method another, so a large object can still run. */
+    default void startBudget() {}
+
     /** Throws if the turn has used more than it may, even if the program caught that error. */
     default void checkBudget() {}
 

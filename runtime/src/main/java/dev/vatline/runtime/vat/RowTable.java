@@ -16,7 +16,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** A table during one turn: its saved rows, under the changes that the turn has made. */
 public final class RowTable<K, V> implements Table<K, V> {
     static final int MAX_PAGE_ROWS = 10_000;
+
+    /** A page ends early once it has this much. */
+    static final int PAGE_BYTES = 4 << 20;
 
     private static final byte[] LOWEST = {KeyCodec.START};
     private static final byte[] PAST_HIGHEST = {KeyCodec.START + 1};
@@ -111,21 +113,25 @@ public final class RowTable<K, V> implements Table<K, V> {
             throw new IllegalArgumentException("a page has from 1 to " + MAX_PAGE_ROWS + " rows, not " + limit);
         }
         byte[] name = slot().name().getBytes(StandardCharsets.UTF_8);
-        NavigableMap<byte[], Value> found =
-                scan(join(name, cursor.from()), join(name, cursor.to()), limit + 1, cursor.descending());
+        byte[] from = join(name, cursor.from());
+        byte[] to = join(name, cursor.to());
         List<Row<K, V>> rows = new ArrayList<>();
+        if (Arrays.compareUnsigned(from, to) >= 0) {
+            return new Page<>(rows, cursor, false);
+        }
+        Scan scan = new Scan(scope.isSaved(owner) ? scope.delivery() : null, changes, from, to, cursor.descending());
         Cursor rest = cursor;
-        for (Map.Entry<byte[], Value> row : found.entrySet()) {
-            if (rows.size() == limit) {
-                break;
-            }
-            byte[] whole = row.getKey();
-            rows.add(new Row<>(key(whole, name.length), value(row.getValue())));
+        long pageBytes = 0;
+        Delivery.SavedRow row = scan.next(limit + 1);
+        for (; row != null && rows.size() < limit && pageBytes < PAGE_BYTES; row = scan.next(limit + 1 - rows.size())) {
+            byte[] whole = row.key();
+            rows.add(new Row<>(key(whole, name.length), value(row.value())));
+            pageBytes += whole.length + row.value().sizeBytes();
             rest = cursor.descending()
                     ? new Cursor(cursor.from(), Arrays.copyOfRange(whole, name.length, whole.length), true)
                     : new Cursor(Arrays.copyOfRange(whole, name.length, whole.length + 1), cursor.to(), false);
         }
-        return new Page<>(rows, rest, found.size() > limit);
+        return new Page<>(rows, rest, row != null);
     }
 
     /** Adds this turn's changes to its acts. */
@@ -134,31 +140,6 @@ public final class RowTable<K, V> implements Table<K, V> {
         changes.forEach((key, row) -> scope.add(
                 new Act.Put(object, key, row.orElse(null)),
                 key.length + row.map(Value::sizeBytes).orElse(0)));
-    }
-
-    /** At least the first {@code count} rows of a range, if it has that many, in the order of reading. */
-    private NavigableMap<byte[], Value> scan(byte[] from, byte[] to, int count, boolean descending) {
-        NavigableMap<byte[], Value> found = new TreeMap<>(Arrays::compareUnsigned);
-        if (Arrays.compareUnsigned(from, to) >= 0) {
-            return found;
-        }
-        // Changes past the count-th new row cannot reach the page, and each removal before it can hide a saved row.
-        NavigableMap<byte[], Optional<Value>> changed = changes.subMap(from, true, to, false);
-        List<byte[]> removed = new ArrayList<>();
-        for (var change : (descending ? changed.descendingMap() : changed).entrySet()) {
-            if (found.size() == count) {
-                break;
-            }
-            change.getValue()
-                    .ifPresentOrElse(row -> found.put(change.getKey(), row), () -> removed.add(change.getKey()));
-        }
-        if (scope.isSaved(owner)) {
-            for (Delivery.SavedRow row : scope.delivery().rows(from, to, count + removed.size(), descending)) {
-                found.putIfAbsent(row.key(), row.value());
-            }
-        }
-        removed.forEach(found::remove);
-        return descending ? found.descendingMap() : found;
     }
 
     private @Nullable Value row(K key) {

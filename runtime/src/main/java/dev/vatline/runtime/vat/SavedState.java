@@ -1,15 +1,22 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.ItemsShape;
+import dev.vatline.runtime.value.MapShape;
 import dev.vatline.runtime.value.Scalar;
 import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.Shape;
 import dev.vatline.runtime.value.ValueException;
 import dev.vatline.runtime.value.ValueReader;
 import dev.vatline.runtime.value.ValueWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +43,9 @@ public final class SavedState {
             out.startFields();
             for (ObjectType.Slot slot : object.type().slots().values()) {
                 try {
-                    out.field(slot.name(), ObjectType.get(slot.field(), object.instance()));
+                    Object value = ObjectType.get(slot.field(), object.instance());
+                    out.field(slot.name(), value);
+                    checkRestorable(value, slot.shape());
                 } catch (ValueException error) {
                     throw error.in(place(object.type(), slot.name()));
                 }
@@ -82,6 +91,29 @@ public final class SavedState {
         }
         for (ObjectType.Slot slot : absent) {
             ObjectType.set(slot.field(), object.instance(), slot.shape().ofAbsent());
+        }
+    }
+
+    /** A collection comes back as its declared type, so a TreeMap in a {@code Map} field would stop sorting. */
+    private static void checkRestorable(@Nullable Object value, Shape shape) {
+        if (value instanceof Map<?, ?> map && shape instanceof MapShape declared) {
+            if (map instanceof SortedMap && !declared.sorted()) {
+                throw ValueException.unsupported("a sorted map must be declared SortedMap, NavigableMap or TreeMap");
+            }
+            checkEachRestorable(map.values(), declared.value());
+        } else if (value instanceof Set<?> set
+                && shape instanceof ItemsShape declared
+                && !(set instanceof SortedSet ? SortedSet.class : Set.class).isAssignableFrom(declared.type())) {
+            throw ValueException.unsupported(
+                    "a set must be declared Set, and a sorted one SortedSet, NavigableSet or TreeSet");
+        } else if (value instanceof Collection<?> items && shape instanceof ItemsShape declared) {
+            checkEachRestorable(items, declared.item());
+        }
+    }
+
+    private static void checkEachRestorable(Collection<?> values, Shape shape) {
+        if (shape instanceof MapShape || shape instanceof ItemsShape) {
+            values.forEach(value -> checkRestorable(value, shape));
         }
     }
 

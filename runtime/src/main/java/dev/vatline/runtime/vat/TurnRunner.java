@@ -96,6 +96,7 @@ public final class TurnRunner {
 
     private Turn guarded(Function<TurnScope, Directory> directories, Supplier<Turn> body) {
         CurrentTurn.set(new TurnServices(scope, directories));
+        code.startBudget();
         try {
             return body.get();
         } catch (Throwable error) {
@@ -115,6 +116,8 @@ public final class TurnRunner {
     private Turn deliver(LiveObject object, Value state) {
         scope.begin(object);
         RemoteType.Call call = read(object);
+        code.checkBudget();
+        code.startBudget();
         progress = Progress.STARTED;
         scope.running(call.method().label());
         Object result = call.method().invoke(object.isBorn() ? object.instance() : null, call.arguments());

@@ -32,10 +32,7 @@ class IsolationTest {
 
     private static Bench bench(byte[] jar) {
         LoadedProgram program = LoadedProgram.load(jar);
-        return new Bench(delivery -> {
-            Meter.current().start();
-            return new TurnRunner(new TurnScope(delivery), program).run(_ -> null);
-        });
+        return new Bench(delivery -> new TurnRunner(new TurnScope(delivery), program).run(_ -> null));
     }
 
     @ParameterizedTest
@@ -63,7 +60,7 @@ class IsolationTest {
             new Refusal("x") {}.printStackTrace();                         | printStackTrace
             new ArrayList<String>() {};                                    | extending java.util.ArrayList
             dev.vatline.api.spi.CurrentTurn.get();                         | CurrentTurn.get
-            dev.vatline.runtime.program.Meter.current().start();           | Meter.current
+            dev.vatline.runtime.program.Meter.current().leave(0);          | Meter.current
             BiFunction<String, Integer, String> f = String::repeat;        | use a lambda
             """)
     void forbiddenCallsAreRefusedWithTheirClassAndLine(String body, String reason) {

@@ -299,6 +299,18 @@ class ValuesTest {
     }
 
     @Test
+    void itemsAreLimited() {
+        assertThat(copy(new long[Cbor.MAX_ITEMS - 1], long[].class)).hasSize(Cbor.MAX_ITEMS - 1);
+        assertThatThrownBy(() -> Values.encode(new long[Cbor.MAX_ITEMS], scope))
+                .hasMessageContaining("more than 1000000 items");
+        byte[] emptyLists = new byte[Limits.VALUE_BYTES];
+        Arrays.fill(emptyLists, (byte) 0x80);
+        emptyLists[0] = (byte) 0x9F;
+        assertThatThrownBy(() -> Values.decode(new Value(emptyLists, new long[0]), Object.class, scope))
+                .hasMessageContaining("more than 1000000 items");
+    }
+
+    @Test
     void whateverDepthCanBeWrittenCanBeRead() {
         Object nested = BigDecimal.ONE;
         for (int depth = 1; depth < Cbor.MAX_DEPTH; depth++) {

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TableTest {
@@ -132,6 +133,25 @@ class TableTest {
             assertThat(scan("ofOwner", owner).rows())
                     .isEqualTo(expected(key -> key.owner().equals(owner)));
         }
+    }
+
+    @Test
+    void aPageOfLargeRowsEndsEarly() {
+        String owner = "x".repeat(4000);
+        bench.call(
+                book,
+                "changeAndRead",
+                LongStream.range(0, 3000)
+                        .mapToObj(day -> new Change(new Key(owner, day), day))
+                        .toList(),
+                null,
+                null,
+                false,
+                1);
+        Scan page = scan("changeAndRead", List.of(), new Key(owner, 0), null, false, 10_000);
+        assertThat(page.rows().size()).isBetween(1000, 1100);
+        assertThat(scan("goOn", page.rest(), 1).rows().getFirst().value())
+                .isEqualTo(page.rows().size());
     }
 
     @Test

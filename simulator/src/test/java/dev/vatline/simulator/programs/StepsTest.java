@@ -175,6 +175,14 @@ class StepsTest {
     }
 
     @Test
+    void aJoinCanNameOnePromiseTwice() {
+        Promise<String> all = desk.all(one.promise(), one.promise());
+        client.await(desk.notes());
+        one.resolver().resolve("twice");
+        assertThat(client.await(all)).isEqualTo("twice twice");
+    }
+
+    @Test
     void aTimeoutCancelsNothingAndTheLateAnswerIsSeen() {
         Promise<String> answer = desk.patiently(one.promise());
         client.await(desk.notes());

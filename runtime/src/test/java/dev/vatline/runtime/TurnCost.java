@@ -1,0 +1,111 @@
+package dev.vatline.runtime;
+
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
+import dev.vatline.api.SavedAs;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.program.LoadedProgram;
+import dev.vatline.runtime.value.Values;
+import dev.vatline.runtime.vat.Code;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Times the runtime's share of a counter increment with a 100-byte payload, with no kernel. Run its main method on the
+ * test class path.
+ */
+public final class TurnCost {
+    interface Counter extends Remote {
+        Promise<Long> increment(byte[] payload);
+
+        void forward(Counter to, byte[] payload);
+
+        void refuse();
+    }
+
+    interface CounterSteps {
+        void counted(Promise<Long> count);
+    }
+
+    @SavedAs("Tally")
+    static final class Tally extends Durable<CounterSteps> implements Counter, CounterSteps {
+        private long count;
+
+        @Override
+        public Promise<Long> increment(byte[] payload) {
+            return Promise.of(++count);
+        }
+
+        @Override
+        public void forward(Counter to, byte[] payload) {
+            Promise<Long> counted = to.increment(payload);
+            after(counted).counted(counted);
+        }
+
+        @Override
+        public void counted(Promise<Long> theirs) {}
+
+        @Override
+        public void refuse() {
+            throw new Refusal("no");
+        }
+    }
+
+    private static final String DEPLOYED = """
+            interface Counter extends Remote { Promise<Long> increment(byte[] payload); Promise<Long> compute(); }
+            class Tally extends Durable<Void> implements Counter {
+              long count;
+              public Promise<Long> increment(byte[] payload) { return Promise.of(++count); }
+              public Promise<Long> compute() {
+                Map<Integer, Long> sums = new HashMap<>();
+                for (int i = 0; i < 1000; i++) { sums.merge(i % 10, (long) i, Long::sum); }
+                return Promise.of(sums.get(0));
+              }
+            }
+            """;
+
+    private TurnCost() {}
+
+    public static void main(String[] arguments) {
+        Code trusted = _ -> Tally.class;
+        Bench bench = bench(trusted);
+        long tally = bench.create("Tally");
+        byte[] payload = new byte[100];
+        time("increment", 1_000_000, bench, tally, "increment", payload);
+        time("send and wait", 1_000_000, bench, tally, "forward", bench.reference(tally), payload);
+        time("refusal", 1_000_000, bench, tally, "refuse");
+        Bench metered = bench(LoadedProgram.load(Jars.compile(DEPLOYED)));
+        long deployed = metered.create("app.Tally");
+        time("increment, metered", 1_000_000, metered, deployed, "increment", payload);
+        time("1,000 map updates, metered", 10_000, metered, deployed, "compute");
+    }
+
+    private static Bench bench(Code code) {
+        return new Bench(delivery -> new TurnRunner(new TurnScope(delivery), code).run(_ -> null));
+    }
+
+    private static void time(String name, int turns, Bench bench, long object, String method, Object... arguments) {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        Value message = Values.message(method, List.of(arguments), bench.scope());
+        long[] nanos = new long[7];
+        long bytes = 0;
+        for (int round = 0; round < nanos.length; round++) {
+            long startNanos = threads.getCurrentThreadCpuTime();
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            for (int i = 0; i < turns; i++) {
+                bench.deliver(object, message);
+            }
+            nanos[round] = (threads.getCurrentThreadCpuTime() - startNanos) / turns;
+            bytes = (threads.getCurrentThreadAllocatedBytes() - startBytes) / turns;
+        }
+        Arrays.sort(nanos);
+        System.out.printf(
+                "%-28s %7d ns (median of %d rounds) %7d bytes allocated%n",
+                name, nanos[nanos.length / 2], nanos.length, bytes);
+    }
+}
