@@ -1,6 +1,7 @@
 package dev.vatline.log;
 
 import dev.vatline.log.raft.Peers;
+import dev.vatline.log.raft.Wishes;
 import java.util.random.RandomGenerator;
 
 /** What stays the same for as long as a replica is open. */

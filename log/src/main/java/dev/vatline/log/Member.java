@@ -6,6 +6,7 @@ import dev.vatline.log.file.Members;
 import dev.vatline.log.file.Pledge;
 import dev.vatline.log.file.Position;
 import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Candidacy;
 import dev.vatline.log.raft.Consensus;
 import dev.vatline.log.raft.Feed;
 import dev.vatline.log.raft.Floor;
@@ -16,12 +17,10 @@ import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Ask;
-import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
-import dev.vatline.log.raft.Message.TakeOver;
 import dev.vatline.log.raft.SnapshotReceiver;
 import dev.vatline.log.store.Applier;
 import dev.vatline.log.store.Checkpoint;
@@ -35,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A replica that has passed the gate and takes part in its group. Every event ends in {@link #advance}. */
 final class Member implements SnapshotReceiver.Destination {
-    /** The replica that should lead has this long to itself after a start. */
-    private static final long HEAD_START_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** How many times the usual length of log is kept for a follower that is being brought up to date. */
     private static final int CATCH_UP_FACTOR = 64;
@@ -54,7 +51,7 @@ final class Member implements SnapshotReceiver.Destination {
     private final Consensus consensus;
     private final Following following;
     private final SnapshotReceiver snapshots;
-    private final long startNanos;
+    private final Candidacy candidacy;
     private @Nullable Term term;
     private long lastGeneration;
     private long earlierCommits;
@@ -73,7 +70,7 @@ final class Member implements SnapshotReceiver.Destination {
         this.recovery = recovery;
         this.floor = floor;
         this.installer = installer;
-        this.startNanos = scope.nowNanos();
+
         long generation = recovery.generation();
         lastGeneration = generation;
         writer = new LogWriter(scope, recovery.files(), context.tuning(), context.random(), this::advance);
@@ -87,7 +84,8 @@ final class Member implements SnapshotReceiver.Destination {
                 this::advance);
         applier = new Applier(log, store);
         scrub = new Scrub(scope, store);
-        consensus = new Consensus(context.identity(), scope, writer, context.random(), this::send);
+        candidacy = new Candidacy(context.self(), scope, writer, floor, context.peers(), context.wishes());
+        consensus = new Consensus(context.identity(), scope, writer, context.random(), candidacy);
         following = new Following(consensus, writer, store, context.peers(), this::canLead);
         snapshots = new SnapshotReceiver(scope, context.peers(), this);
     }
@@ -112,7 +110,7 @@ final class Member implements SnapshotReceiver.Destination {
     boolean isAlone() {
         return term != null
                 && log.members().all().size() == 1
-                && context.wishes().members.size() <= 1;
+                && context.wishes().members().size() <= 1;
     }
 
     void receive(int member, Message message) {
@@ -122,8 +120,7 @@ final class Member implements SnapshotReceiver.Destination {
             case Mismatch mismatch when term != null -> term.receive(member, mismatch);
             case SnapshotProgress progress when term != null -> term.receive(member, progress);
             case SnapshotPart part when part.term() == consensus.term() -> snapshots.receive(member, part);
-            case Canvass canvass when floor.isAbove(canvass.last()) && floor.isAbove(log.last()) -> {}
-            case TakeOver _ when !mayStand() -> {}
+
             case Election election -> consensus.receive(member, election);
             case Ask ask -> {
                 Answer answer = answer(ask.nonce());
@@ -144,7 +141,7 @@ final class Member implements SnapshotReceiver.Destination {
         following.tick();
         snapshots.tick(consensus.term());
         scrub.tick();
-        floor.tick(isStranded(), this::newGate, context.wishes().members);
+        floor.tick(isStranded(), this::newGate, context.wishes().members());
         if (term != null) {
             term.tick();
         }
@@ -325,27 +322,7 @@ final class Member implements SnapshotReceiver.Destination {
                 log.membersAt(writer.commitIndex()).voters());
     }
 
-    private void send(int member, Election message) {
-        if (message instanceof TakeOver) {
-            context.peers().send(member, message);
-        } else if (!(message instanceof Canvass) || (mayStand() && !isYielding())) {
-            writer.afterSync(() -> context.peers().send(member, message));
-        }
-    }
-
-    private boolean mayStand() {
-        return !floor.isAbove(log.last())
-                && !context.wishes().isRetiring
-                && log.members().voters().contains(context.self());
-    }
-
-    private boolean isYielding() {
-        int preferred = context.wishes().preferredLeader;
-        int first = preferred == Replica.NOBODY ? log.members().voters().getFirst() : preferred;
-        return first != context.self() && knownTerm == 0 && scope.nowNanos() - startNanos < HEAD_START_NANOS;
-    }
-
     private boolean canLead() {
-        return mayStand() && !isApplyScheduled && !store.isFull();
+        return candidacy.mayStand() && !isApplyScheduled && !store.isFull();
     }
 }

@@ -124,17 +124,17 @@ final class OpenReplica implements Replica {
 
     @Override
     public void setMembers(List<Integer> members) {
-        context.wishes().members = List.copyOf(members);
+        context.wishes().setMembers(members);
     }
 
     @Override
     public void setPreferredLeader(int member) {
-        context.wishes().preferredLeader = member;
+        context.wishes().setPreferredLeader(member);
     }
 
     @Override
     public void handOver(Runnable then) {
-        context.wishes().isRetiring = true;
+        context.wishes().retire();
         long deadlineNanos = loop.steadyNanos() + HAND_OVER_NANOS;
         loop.execute(() -> awaitHandOver(deadlineNanos, then));
     }
@@ -296,7 +296,7 @@ final class OpenReplica implements Replica {
         if (phase instanceof Serving(Member member)) {
             member.tick();
         } else if (phase instanceof Waiting waiting) {
-            waiting.gate.ask(context.wishes().members);
+            waiting.gate.ask(context.wishes().members());
             if (waiting.gate.isOpen()) {
                 pass(waiting);
             }

@@ -3,6 +3,7 @@ package dev.vatline.log;
 import dev.vatline.kernel.bytes.MalformedException;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
+import dev.vatline.log.raft.Wishes;
 import dev.vatline.platform.Loop;
 import java.util.List;
 import java.util.SplittableRandom;

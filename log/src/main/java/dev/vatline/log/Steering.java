@@ -5,6 +5,7 @@ import dev.vatline.log.file.Members;
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Consensus;
 import dev.vatline.log.raft.Feed;
+import dev.vatline.log.raft.Wishes;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -65,10 +66,10 @@ final class Steering {
         if (members.index() > writer.commitIndex()) {
             return;
         }
-        Feed preferred = feeds.get(wishes.preferredLeader);
-        if (wishes.isRetiring || isDiskStalled()) {
+        Feed preferred = feeds.get(wishes.preferredLeader());
+        if (wishes.isRetiring() || isDiskStalled()) {
             handOver(voters().max(Comparator.comparingLong(Feed::syncedIndex)));
-        } else if (!wishes.members.isEmpty() && !isAsWished(members)) {
+        } else if (!wishes.members().isEmpty() && !isAsWished(members)) {
             if (leading.isProposed()) {
                 changeMembers(members);
             }
@@ -101,7 +102,7 @@ final class Steering {
     }
 
     private boolean isAsWished(Members members) {
-        return members.learners().isEmpty() && Set.copyOf(members.voters()).equals(Set.copyOf(wishes.members));
+        return members.learners().isEmpty() && Set.copyOf(members.voters()).equals(Set.copyOf(wishes.members()));
     }
 
     /**
@@ -111,7 +112,7 @@ final class Steering {
     private void changeMembers(Members members) {
         Optional<Integer> unwanted =
                 members.learners().stream().filter(this::isUnwanted).findFirst();
-        Optional<Integer> missing = wishes.members.stream()
+        Optional<Integer> missing = wishes.members().stream()
                 .filter(member -> !members.all().contains(member))
                 .findFirst();
         Optional<Feed> ready =
@@ -119,7 +120,7 @@ final class Steering {
         Optional<Feed> leaver = feeds(members.voters())
                 .filter(feed -> isUnwanted(feed.member()))
                 .max(Comparator.comparingLong(Feed::silentNanos));
-        boolean hasTooMany = members.voters().size() > wishes.members.size();
+        boolean hasTooMany = members.voters().size() > wishes.members().size();
         if (unwanted.isPresent()) {
             consensus.remove(unwanted.get());
         } else if (missing.isPresent() && members.learners().size() < LEARNERS) {
@@ -146,11 +147,11 @@ final class Steering {
     }
 
     private boolean isUnwanted(int member) {
-        return !wishes.members.contains(member);
+        return !wishes.members().contains(member);
     }
 
     private void handOver(Optional<Feed> candidate) {
-        if (candidate.isPresent() && (wishes.isRetiring || scope.nowNanos() - handOverNanos >= RETRY_NANOS)) {
+        if (candidate.isPresent() && (wishes.isRetiring() || scope.nowNanos() - handOverNanos >= RETRY_NANOS)) {
             successor = candidate.get();
             handOverNanos = scope.nowNanos();
             leading.hold(true);

@@ -48,7 +48,7 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
         String name = "probe-" + group;
         byte[] zeros = new byte[tuning.partBytes()];
         try (Disk.File file = disk.open(name)) {
-            for (long offset = 0; offset < tuning.segmentBytes() / 2; offset += zeros.length) {
+            for (long offset = 0; offset < 4L * zeros.length; offset += zeros.length) {
                 file.write(offset, zeros, zeros.length);
             }
             file.sync();

@@ -7,6 +7,7 @@ import dev.vatline.log.raft.Feed;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.SnapshotProgress;
+import dev.vatline.log.raft.Wishes;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;

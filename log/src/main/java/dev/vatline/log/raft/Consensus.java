@@ -24,7 +24,6 @@ import io.microraft.transport.Transport;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -55,7 +54,7 @@ public final class Consensus {
             .build();
 
     private final LogWriter writer;
-    private final BiConsumer<Integer, Election> outbox;
+    private final Candidacy candidacy;
     private final Models models;
     private final RaftClock clock;
     private final RaftNode node;
@@ -63,13 +62,9 @@ public final class Consensus {
     private long matchedIndex;
 
     public Consensus(
-            Replica.Identity identity,
-            Scope scope,
-            LogWriter writer,
-            RandomGenerator random,
-            BiConsumer<Integer, Election> outbox) {
+            Replica.Identity identity, Scope scope, LogWriter writer, RandomGenerator random, Candidacy candidacy) {
         this.writer = writer;
-        this.outbox = outbox;
+        this.candidacy = candidacy;
         this.models = new Models(identity.group());
         // An election waits for two syncs in turn, and would never end if it timed out before them.
         this.clock = new RaftClock(
@@ -77,7 +72,7 @@ public final class Consensus {
         this.commitIndex = writer.commitIndex();
         this.node = RaftNode.newBuilder()
                 .setGroupId(identity.group())
-                .setRestoredState(Models.restored(identity.self(), writer))
+                .setRestoredState(Models.restored(identity.self(), writer, candidacy.mayStand()))
                 .setConfig(CONFIG)
                 .setExecutor(clock)
                 .setClock(clock)
@@ -94,7 +89,9 @@ public final class Consensus {
     }
 
     public void tick() {
-        clock.tick();
+        if (!candidacy.mustNotElectItself()) {
+            clock.tick();
+        }
     }
 
     /** Acts as though the leader had been silent for as long as it may be. */
@@ -122,7 +119,9 @@ public final class Consensus {
             handle(models.toRaft(
                     member, new Message.Canvass(ballot.term(), Message.Round.HANDOVER, new Position(0, 0))));
         }
-        handle(models.toRaft(member, message));
+        if (candidacy.admits(member, message)) {
+            handle(models.toRaft(member, message));
+        }
     }
 
     /** Returns the index up to which this log is now known to be the sender's, or zero if it refuses. */
@@ -232,7 +231,7 @@ public final class Consensus {
             }
             Election election = Models.fromRaft(message);
             if (election != null) {
-                outbox.accept(Endpoint.memberOf(target), election);
+                candidacy.send(Endpoint.memberOf(target), election);
             }
         }
 

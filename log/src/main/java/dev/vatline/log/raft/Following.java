@@ -37,11 +37,15 @@ public final class Following {
         if (append.term() >= consensus.term()) {
             requireSameHistory(append.previous());
         }
+        long commitIndex = consensus.commitIndex();
         long matched = consensus.append(member, append);
-        if (matched == 0) {
+        // Sent something old, MicroRaft answers with its commit index unchecked. The leader must show that it has that.
+        boolean isUnchecked =
+                append.previous().index() < commitIndex && (append.term() != term || matchedIndex < commitIndex);
+        if (matched == 0 || isUnchecked) {
             long index = append.previous().index();
             long lastIndex = writer.log().lastIndex();
-            long suggested = lastIndex < index ? lastIndex : consensus.commitIndex();
+            long suggested = lastIndex < index ? lastIndex : commitIndex;
             // The sender of an old append may lead again by now, and must not take this for news of the log.
             int echoed = append.term() == consensus.term() ? append.epoch() : 0;
             peers.send(member, new Mismatch(consensus.term(), echoed, index, suggested));
@@ -52,8 +56,9 @@ public final class Following {
             term = append.term();
             matchedIndex = 0;
             reportedIndex = 0;
+            epoch = 0;
         }
-        epoch = append.epoch();
+        epoch = Math.max(epoch, append.epoch());
         matchedIndex = Math.max(matchedIndex, matched);
         isAnswerDue |= append.entries().isEmpty();
         hasHeard = true;

@@ -45,13 +45,14 @@ final class Models {
      * The state to start from. What is committed is given as a snapshot with no contents: rows and their transfer are
      * not MicroRaft's concern.
      */
-    static RestoredRaftState restored(int self, LogWriter writer) {
+    static RestoredRaftState restored(int self, LogWriter writer, boolean mayStand) {
         Log log = writer.log();
         Position committed = log.position(writer.commitIndex());
         Members members = log.membersAt(committed.index());
         boolean votes = members.voters().contains(self);
-        // MicroRaft would never take a founder back, so it is told only of this one, or of none.
-        Members founders = Members.founders(List.of(votes ? self : Endpoint.NOBODY.member()));
+        // MicroRaft would never take a founder back, so it is told only of this one, which lets a lone voter lead at
+        // once, or of none.
+        Members founders = Members.founders(List.of(votes && mayStand ? self : Endpoint.NOBODY.member()));
         Pledge pledge = writer.pledge();
         return new RestoredRaftState(
                 FACTORY.createRaftEndpointPersistentStateBuilder()

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -28,6 +29,7 @@ final class Group {
     List<Integer> wanted;
     long delayNanos = 100_000;
     long jitterNanos = 50_000;
+    Predicate<List<Integer>> isLossy = _ -> true;
     double loss;
     double duplication;
     /** The chance that TCP loses a segment, and so holds up that link for 200 ms, then 400, and so on. */
@@ -85,7 +87,7 @@ final class Group {
         packets++;
         largestPacket = Math.max(largestPacket, packet.length);
         List<Integer> link = List.of(from, to);
-        if (blocked.contains(link) || random.nextDouble() < loss) {
+        if (blocked.contains(link) || (isLossy.test(link) && random.nextDouble() < loss)) {
             return;
         }
         long dueNanos = timeline.nowNanos() + delayNanos + random.nextLong(jitterNanos + 1);
@@ -93,7 +95,7 @@ final class Group {
             dueNanos += timeout;
         }
         // Packets overtake each other only in weather that loses them too.
-        if (loss == 0) {
+        if (loss == 0 || !isLossy.test(link)) {
             dueNanos = linkFreeNanos.merge(link, dueNanos, Math::max);
         }
         timeline.at(dueNanos, () -> machine(to).deliver(from, packet));

@@ -1,0 +1,37 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.log.Replica;
+import java.util.List;
+
+/** What a node has asked of its replica. It lasts across leaderships and openings of the disk. */
+public final class Wishes {
+    private List<Integer> members = List.of();
+    private int preferredLeader = Replica.NOBODY;
+    private boolean isRetiring;
+
+    /** The voters that the group should have, or none to leave it as it is. */
+    public List<Integer> members() {
+        return members;
+    }
+
+    public void setMembers(List<Integer> members) {
+        this.members = List.copyOf(members);
+    }
+
+    public int preferredLeader() {
+        return preferredLeader;
+    }
+
+    public void setPreferredLeader(int member) {
+        preferredLeader = member;
+    }
+
+    /** Whether the node is about to stop. */
+    public boolean isRetiring() {
+        return isRetiring;
+    }
+
+    public void retire() {
+        isRetiring = true;
+    }
+}

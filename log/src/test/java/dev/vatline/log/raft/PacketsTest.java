@@ -1,0 +1,74 @@
+package dev.vatline.log.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.log.file.Entry;
+import dev.vatline.log.file.Members;
+import dev.vatline.log.file.Position;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class PacketsTest {
+    private static final Position POSITION = new Position(300, 4);
+    private static final Members MEMBERS = new Members(302, List.of(1, 2, 700), List.of(4));
+
+    private static final List<Message> MESSAGES = List.of(
+            new Message.Append(
+                    5,
+                    2,
+                    POSITION,
+                    299,
+                    List.of(
+                            new Entry(301, 4, Entry.Kind.BATCH, new byte[] {1, 2, 3}),
+                            new Entry(
+                                    302,
+                                    5,
+                                    Entry.Kind.MEMBERS,
+                                    MEMBERS.encode(new Encoder()).finish()))),
+            new Message.Appended(5, 2, 302, 301, true),
+            new Message.Mismatch(5, 2, 300, 17),
+            new Message.Canvass(6, Message.Round.HANDOVER, POSITION),
+            new Message.Ballot(6, true, false),
+            new Message.TakeOver(5, POSITION),
+            new Message.Ask(-77),
+            new Message.Answer(-77, 5, POSITION, Position.ORIGIN, true, false, true, MEMBERS, List.of(1, 2)),
+            new Message.SnapshotPart(5, 3, 9, true, new byte[] {8}),
+            new Message.SnapshotProgress(5, 3, 10));
+
+    @Test
+    void everyMessageSurvivesItsEncoding() {
+        for (Message message : MESSAGES) {
+            assertThat(Packets.decode(Packets.encode(message)))
+                    .usingRecursiveComparison()
+                    .isEqualTo(message);
+        }
+    }
+
+    @Test
+    void anotherVersionIsRefusedByName() {
+        assertThatThrownBy(() -> Packets.decode(new byte[] {0x26, 1})).hasMessageContaining("format 2");
+    }
+
+    @Test
+    void aMangledPacketIsRefusedOrIsAMessage() {
+        Random random = new Random(1);
+        int refused = 0;
+        for (int round = 0; round < 50_000; round++) {
+            byte[] packet = Packets.encode(MESSAGES.get(round % MESSAGES.size()));
+            packet = Arrays.copyOf(packet, Math.max(1, packet.length + random.nextInt(3) - 1));
+            packet[random.nextInt(packet.length)] = (byte) random.nextInt();
+            try {
+                Message message = Packets.decode(packet);
+                assertThat(Packets.decode(Packets.encode(message))).hasSameClassAs(message);
+            } catch (MalformedException e) {
+                refused++;
+            }
+        }
+        assertThat(refused).isBetween(10_000, 49_000);
+    }
+}

@@ -1,0 +1,146 @@
+package dev.vatline.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.platform.disk.Disk;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class DiskFaultsTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void powerCanFailBeforeAnyWrite(int replicas) {
+        for (int write = 1; write < 400; write++) {
+            Group group = Group.started(write, replicas, LogTuning.TINY);
+            Machine leader = group.leader();
+            leader.disk.crashAtWrite(
+                    write, () -> group.founders.forEach(id -> group.machine(id).losePower()));
+            group.await("the crash", () -> {
+                leader.write();
+                return !leader.isUp();
+            });
+            group.founders.forEach(id -> group.machine(id).start());
+            group.commit(3);
+            assertThat(group.founders).noneMatch(id -> group.machine(id).is(Role.FAILED));
+        }
+    }
+
+    @Test
+    void aLoneReplicaNeverTakesDamageForATornTail() {
+        int refusals = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            Group group = Group.started(seed, 1, LogTuning.DEFAULT);
+            Machine machine = group.leader();
+            group.commit(30);
+            group.run(3000);
+            machine.kill();
+            flipBit(machine, group.random);
+            machine.start();
+            group.run(3000);
+            // Only the empty frame at the very end can be damaged harmlessly, and then the ledger has checked the rows.
+            if (machine.is(Role.WAITING)) {
+                assertThat(machine.status().problem()).containsAnyOf("is damaged after byte", "no readable part");
+                refusals++;
+            } else {
+                group.commit(1);
+            }
+        }
+        assertThat(refusals).isGreaterThan(190);
+    }
+
+    @Test
+    void aLoneReplicaGoesOnFromBeforeTheDamageOnlyWhenToldTo() {
+        Group group = Group.started(1, 1, LogTuning.DEFAULT);
+        Machine machine = group.leader();
+        group.commit(30);
+        machine.kill();
+        flipBit(machine, group.random);
+        machine.start();
+        group.run(3000);
+        group.ledger.acceptLoss();
+        assertThat(machine.replica.overrideGate()).isTrue();
+        group.commit(3);
+        machine.losePower();
+        machine.start();
+        assertThat(group.commit(3)).isLessThan(500);
+    }
+
+    @Test
+    void damageAnywhereIsRepairedFromAPeer() {
+        for (int seed = 0; seed < 100; seed++) {
+            Group group = Group.started(seed, 3, LogTuning.TINY);
+            group.commit(100 + seed);
+            Machine damaged = group.machine(seed % 3);
+            damaged.kill();
+            assertThat(damaged.disk.corrupt()).isTrue();
+            damaged.start();
+            group.run(1000);
+            group.awaitHealth();
+            group.checkEveryReplica();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void fullDisksStopCommitsUntilThereIsRoom(int replicas) {
+        Group group = Group.started(2, replicas, LogTuning.TINY);
+        group.commit(50);
+        group.machines.forEach(machine -> machine.disk.setFull(true));
+        keepWriting(group);
+        long released = group.ledger.released();
+        keepWriting(group);
+        assertThat(group.ledger.released()).isEqualTo(released);
+        assertThat(group.toString()).contains("role=FAILED, problem=No space left on device");
+        group.machines.forEach(machine -> machine.disk.setFull(false));
+        assertThat(group.commit(1)).isLessThan(2000);
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void aFailedSyncAcknowledgesNothingAndIsNotTrustedLater() {
+        for (int seed = 0; seed < 50; seed++) {
+            Group group = Group.started(seed, 1, LogTuning.TINY);
+            Machine machine = group.leader();
+            group.commit(5);
+            machine.disk.failSyncs(true);
+            keepWriting(group);
+            assertThat(group.ledger.released()).isEqualTo(5);
+            machine.disk.failSyncs(false);
+            group.commit(5);
+            machine.losePower();
+            machine.start();
+            group.commit(1);
+        }
+    }
+
+    @Test
+    void aReplicaWhoseDiskRecoversDoesNotWaitForADeadPeer() {
+        Group group = Group.started(3, 3, LogTuning.TINY);
+        group.machine(2).destroy();
+        group.machine(1).disk.failSyncs(true);
+        keepWriting(group);
+        assertThat(group.ledger.released()).isZero();
+        group.machine(1).disk.failSyncs(false);
+        assertThat(group.commit(1)).isLessThan(2000);
+    }
+
+    private static void keepWriting(Group group) {
+        for (int step = 0; step < 100; step++) {
+            group.machines.forEach(Machine::write);
+            group.run(30);
+        }
+    }
+
+    private static void flipBit(Machine machine, RandomGenerator random) {
+        try (Disk.File file = machine.disk.storage().disk().folder("replica-7").open("log-1-1")) {
+            byte[] bytes = file.read(0, (int) file.size());
+            bytes[random.nextInt((int) machine.status().logBytes())] ^= 4;
+            file.write(0, bytes, bytes.length);
+            file.sync();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package dev.vatline.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.simulator.machine.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class GateTest {
+    private final Group group = Group.started(1, 3, LogTuning.TINY);
+    private final Machine first = group.machine(0);
+    private final Machine second = group.machine(1);
+    private final Machine third = group.machine(2);
+
+    @Test
+    void anOldDiskDoesNotElectAReplicaThatLacksACommit() {
+        SimulatedDisk.Image old = second.disk.copy();
+        commitWithoutThird();
+        second.kill();
+        second.disk.restore(old);
+        forgetfulSecondMeetsThird();
+    }
+
+    @Test
+    void norDoesAnEmptyOne() {
+        commitWithoutThird();
+        second.destroy();
+        forgetfulSecondMeetsThird();
+    }
+
+    @Test
+    void aReplicaThatHasPassedTheGateStillBacksNoShorterLog() {
+        commitWithoutThird();
+        second.destroy();
+        group.blocked.clear();
+        group.blocked.add(List.of(0, 2));
+        second.start();
+        group.await("the gate", () -> second.is(Role.CATCHING_UP));
+        first.kill();
+        group.run(10_000);
+        assertThat(group.leader()).isNull();
+        assertThat(second.status().problem()).contains("entries that it lacks");
+        group.blocked.clear();
+        first.start();
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void withOneDestroyedAndAnotherRestartingAnOverrideResumesService() {
+        group.commit(30);
+        third.destroy();
+        second.losePower();
+        second.start();
+        group.run(10_000);
+        assertThat(group.leader()).isNull();
+        assertThat(second.status().awaited()).containsExactly(2);
+        assertThat(second.status().problem()).contains("members [2]", "Overriding", "loses");
+        assertThat(first.replica.overrideGate()).isFalse();
+        assertThat(second.replica.overrideGate()).isTrue();
+        group.commit(5);
+    }
+
+    @Test
+    void twoEmptyDisksWaitForAnOperator() {
+        commitWithoutThird();
+        first.destroy();
+        second.destroy();
+        group.blocked.clear();
+        first.start();
+        second.start();
+        group.run(10_000);
+        assertThat(group.leader()).isNull();
+        assertThat(first.status().problem()).contains("members [0, 1] of [0, 1, 2] have empty or damaged disks");
+        group.ledger.acceptLoss();
+        assertThat(first.replica.overrideGate()).isTrue();
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void aReplicaThatReturnsAfterAnOverrideGivesUpItsOwnHistory() {
+        commitWithoutThird();
+        group.run(2000);
+        first.kill();
+        second.destroy();
+        group.blocked.clear();
+        second.start();
+        group.run(2000);
+        group.ledger.acceptLoss();
+        assertThat(second.replica.overrideGate()).isTrue();
+        group.commit(2);
+        first.start();
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void theWholeGroupRestartsAfterLosingPower() {
+        for (int round = 0; round < 20; round++) {
+            group.commit(10);
+            group.leader().write();
+            group.timeline.runUntil(group.timeline.nowNanos() + round * 50_000L);
+            List.of(first, second, third).forEach(Machine::losePower);
+            List.of(first, second, third).forEach(Machine::start);
+            assertThat(group.commit(1)).isLessThan(1500);
+        }
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void foundersThatHaveAllBeenReplacedDoNotFoundTheGroupAgain() {
+        group.machine(3).start();
+        group.machine(4).start();
+        group.commit(5);
+        group.want(List.of(2, 3, 4));
+        group.awaitHealth();
+        group.machines.forEach(Machine::kill);
+        List.of(first, second, third).forEach(Machine::destroy);
+        List.of(first, second, third).forEach(Machine::start);
+        group.run(5000);
+        assertThat(group.leader()).isNull();
+        group.machine(3).start();
+        group.machine(4).start();
+        group.checkEveryReplica();
+    }
+
+    private void commitWithoutThird() {
+        group.isolate(third.id);
+        group.commit(5);
+    }
+
+    private void forgetfulSecondMeetsThird() {
+        first.kill();
+        group.blocked.clear();
+        second.start();
+        group.run(10_000);
+        assertThat(group.leader()).isNull();
+        assertThat(second.status().role()).isEqualTo(Role.WAITING);
+        first.start();
+        group.checkEveryReplica();
+    }
+}

@@ -1,0 +1,111 @@
+package dev.vatline.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.LogTuning;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Replicas that join, leave and fall behind. */
+final class MembersTest {
+    @Test
+    void aDeadReplicaIsReplacedUnderLoad() {
+        Group group = Group.started(1, 3, LogTuning.TINY);
+        group.commit(500);
+        group.machine(2).destroy();
+        group.want(List.of(0, 1, 3));
+        group.machine(3).start();
+        commitUntilHealthy(group, 20);
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void theLeaderIsDrainedAndLaterReturns() {
+        Group group = Group.started(2, 3, LogTuning.TINY);
+        group.want(List.of(1, 2, 3));
+        group.machine(3).start();
+        commitUntilHealthy(group, 100);
+        Machine drained = group.machine(0);
+        drained.replica.destroy(drained::kill);
+        group.commit(10);
+        assertThat(drained.disk.usedBytes()).isZero();
+        group.want(List.of(0, 1, 2));
+        drained.start();
+        commitUntilHealthy(group, 100);
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void aLoneReplicaMovesAndThenGrowsToThree() {
+        Group group = Group.started(3, 1, LogTuning.TINY);
+        group.commit(200);
+        group.want(List.of(1));
+        group.machine(1).start();
+        commitUntilHealthy(group, 100);
+        group.machine(0).destroy();
+        group.machine(1).losePower();
+        group.machine(1).start();
+        group.commit(10);
+        group.want(List.of(0, 1, 2));
+        group.machine(0).start();
+        group.machine(2).start();
+        commitUntilHealthy(group, 100);
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void aSnapshotCrossesALossyNetworkWhileCommitsGoOn() {
+        Group group = Group.started(4, 3, LogTuning.TINY);
+        group.ledger.valueBytes = 4000;
+        group.machine(2).destroy();
+        group.commit(300);
+        group.isLossy = link -> link.contains(2);
+        group.loss = 0.05;
+        group.duplication = 0.05;
+        group.machine(2).start();
+        commitUntilHealthy(group, 20);
+        assertThat(group.machine(2).status().checkpointIndex()).isGreaterThan(300);
+        assertThat(group.largestPacket).isLessThan(3L * LogTuning.TINY.partBytes());
+        group.checkEveryReplica();
+    }
+
+    @Test
+    void aBatchWithMorePartsThanMayBePendingIsAllOrNothing() {
+        for (int millis = 1; millis < 120; millis += 9) {
+            Group group = Group.started(millis, 3, LogTuning.TINY);
+            Machine leader = group.leader();
+            leader.leadership.rows().put(new byte[] {9, 1}, new byte[2 << 20]);
+            leader.leadership.rows().put(new byte[] {9, 2}, new byte[1]);
+            AtomicBoolean committed = new AtomicBoolean();
+            leader.leadership.commit(() -> committed.set(true));
+            group.run(millis);
+            leader.destroy();
+            group.commit(2);
+            int rows = group.leader()
+                    .leadership
+                    .rows()
+                    .scan(new byte[] {9}, new byte[] {10}, 9, false)
+                    .size();
+            assertThat(rows).isIn(committed.get() ? List.of(2) : List.of(0, 2));
+        }
+    }
+
+    @Test
+    void diskUseFollowsLiveRowsEvenWithAReplicaDown() {
+        Group group = Group.started(5, 3, LogTuning.TINY);
+        group.machine(2).kill();
+        group.run(10_000);
+        group.commit(5000);
+        group.run(1000);
+        assertThat(group.machine(0).disk.usedBytes()).isLessThan(100_000);
+        assertThat(group.machine(1).disk.usedBytes()).isLessThan(100_000);
+    }
+
+    private static void commitUntilHealthy(Group group, long longestPauseMillis) {
+        for (int commits = 0; !group.isHealthy(); commits++) {
+            assertThat(commits).as("commits while waiting for\n%s", group).isLessThan(5000);
+            assertThat(group.commit(1)).isLessThanOrEqualTo(longestPauseMillis);
+        }
+    }
+}
