@@ -48,9 +48,9 @@ public final class NodesCommand {
             name = "add",
             description = "Add a node. It gets kernels of its own, and a share of its region's replicas.")
     int add(
-            @Parameters(paramLabel = "NAME") String name,
-            @Parameters(paramLabel = "REGION") String region,
-            @Parameters(paramLabel = "HOST:PORT") String address,
+            @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
+            @Parameters(paramLabel = "REGION", description = "An existing region, or a new one.") String region,
+            @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
             @Mixin Change change)
             throws IOException, InterruptedException {
         return change.make(
@@ -60,7 +60,9 @@ public final class NodesCommand {
     }
 
     @Command(name = "drain", description = "Move a node's replicas to the rest of its region, and then remove it.")
-    int drain(@Parameters(paramLabel = "NAME") String name, @Mixin Change change)
+    int drain(
+            @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
+            @Mixin Change change)
             throws IOException, InterruptedException {
         return change.make(
                 new Amendment.Drain(name),
@@ -70,9 +72,9 @@ public final class NodesCommand {
 
     @Command(name = "replace", description = "Add a node in place of a dead one, and rebuild the dead one's replicas.")
     int replace(
-            @Parameters(paramLabel = "DEAD") String dead,
-            @Parameters(paramLabel = "NAME") String name,
-            @Parameters(paramLabel = "HOST:PORT") String address,
+            @Parameters(paramLabel = "DEAD", description = "The node that is gone for good.") String dead,
+            @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
+            @Parameters(paramLabel = "HOST:PORT", description = "Where others reach the new node.") String address,
             @Mixin Change change)
             throws IOException, InterruptedException {
         return change.make(

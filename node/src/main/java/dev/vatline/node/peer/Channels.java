@@ -42,7 +42,6 @@ public final class Channels {
 
         int failures;
         long retryAtMillis = Long.MIN_VALUE;
-        String complaint = "";
     }
 
     /** A peer has one connection here for each of its loops and lanes, so a new one replaces the last. */
@@ -59,6 +58,10 @@ public final class Channels {
     private final Map<Origin, Line> accepted = new LinkedHashMap<>();
     private final Set<Line> open = new LinkedHashSet<>();
     private final Set<Line> watched = new LinkedHashSet<>();
+
+    /** Why each node that cannot be reached was last logged, so that it is not logged at every attempt. */
+    private final Map<Integer, String> complaints = new LinkedHashMap<>();
+
     private boolean isCheckScheduled;
     private boolean isStopped;
     private long packetsSent;
@@ -146,12 +149,10 @@ public final class Channels {
     }
 
     void answered(Line line) {
-        Channel channel = channel(line.node(), line.lane);
-        if (!channel.complaint.isEmpty() && member(line.node()) != null) {
-            LOG.info("Connected to {} again", self.nameOf(line.node()));
+        if (complaints.remove(line.node()) != null) {
+            LOG.info("Connected to {}", self.nameOf(line.node()));
         }
-        channel.failures = 0;
-        channel.complaint = "";
+        channel(line.node(), line.lane).failures = 0;
     }
 
     void closed(Line line, String reason) {
@@ -166,8 +167,7 @@ public final class Channels {
         channel.line = null;
         long waitMillis = Math.min(LAST_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(channel.failures++, 16));
         channel.retryAtMillis = loop.steadyMillis() + waitMillis;
-        if (!line.isAnswered() && !reason.equals(channel.complaint) && line.lane != Lane.COPIES) {
-            channel.complaint = reason;
+        if (!line.isAnswered() && !reason.equals(complaints.put(line.node(), reason))) {
             LOG.warn("Cannot reach {}: {}", self.nameOf(line.node()), reason);
         }
         events.lost(line.node(), line.lane);

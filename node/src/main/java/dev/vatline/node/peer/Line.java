@@ -89,7 +89,7 @@ final class Line implements Connection.Listener, Sender {
         long silentMillis = nowMillis - awaitedSinceMillis;
         long allowanceMillis = isAnswered ? largestPacketBytes / SLOWEST_BYTES_PER_MILLI : 0;
         if (silentMillis > GIVE_UP_AFTER_MILLIS + allowanceMillis) {
-            close("no answer for " + silentMillis + " ms");
+            close("it does not answer");
             return false;
         }
         if (silentMillis > PING_AFTER_MILLIS && !isPinged) {
