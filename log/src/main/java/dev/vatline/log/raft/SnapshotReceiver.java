@@ -7,7 +7,9 @@ import dev.vatline.log.store.Batch;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +79,7 @@ public final class SnapshotReceiver {
         final int epoch;
         final long generation = destination.newGeneration();
         long heardNanos;
+        private final Map<Long, SnapshotPart> early = new HashMap<>();
         private List<byte[]> parts = new ArrayList<>();
         private @Nullable Checkpoint checkpoint;
         private long taken;
@@ -91,21 +94,23 @@ public final class SnapshotReceiver {
 
         void receive(SnapshotPart part) {
             heardNanos = scope.nowNanos();
-            if (isWriting) {
-                return;
+            if (part.number() >= taken && part.number() < taken + SnapshotSender.WINDOW_PARTS) {
+                early.put(part.number(), part);
             }
-            if (part.number() != taken) {
-                report();
-            } else if (part.bytes().length == 0) {
-                finish();
-            } else {
-                parts.add(part.bytes());
-                taken++;
-                if (part.endsBatch()) {
-                    write();
-                } else {
-                    report();
+            while (!isWriting && early.containsKey(taken)) {
+                SnapshotPart next = early.remove(taken);
+                if (next.bytes().length == 0) {
+                    finish();
+                    return;
                 }
+                parts.add(next.bytes());
+                taken++;
+                if (next.endsBatch()) {
+                    write();
+                }
+            }
+            if (!isWriting) {
+                report();
             }
         }
 

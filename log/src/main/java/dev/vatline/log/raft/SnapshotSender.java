@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** Streams a checkpoint to a follower, reading one batch of rows away from the loop while the one before is sent. */
 final class SnapshotSender {
     private static final int BATCH_PARTS = 32;
-    private static final int WINDOW_PARTS = 8;
+    static final int WINDOW_PARTS = 8;
 
     /** What a row costs the receiver's heap besides its bytes. */
     private static final int ROW_BYTES = 64;
 
-    private static final int RESEND_TICKS = 5;
+    private static final int RESEND_TICKS = 2;
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final Feed.Source source;
@@ -30,6 +30,7 @@ final class SnapshotSender {
     private long firstNumber;
     private long taken;
     private long sent;
+    private long resent = -1;
     private long progressNanos;
     private int idleTicks;
     private boolean isReading;
@@ -59,6 +60,8 @@ final class SnapshotSender {
             idleTicks = 0;
             progressNanos = source.scope().nowNanos();
             send();
+        } else if (count == taken && resent != taken) {
+            resend();
         }
         return count > 0 || taken == 0;
     }
@@ -67,8 +70,7 @@ final class SnapshotSender {
     boolean tick() {
         if (++idleTicks >= RESEND_TICKS) {
             idleTicks = 0;
-            sent = taken;
-            send();
+            resend();
         }
         return source.scope().nowNanos() - progressNanos < PATIENCE_NANOS;
     }
@@ -90,10 +92,22 @@ final class SnapshotSender {
             }
         }
         for (; sent < firstNumber + parts.size() && sent < taken + WINDOW_PARTS; sent++) {
-            int offset = (int) (sent - firstNumber);
-            boolean endsBatch = offset == parts.size() - 1;
-            source.peers().send(member, new SnapshotPart(source.term(), epoch, sent, endsBatch, parts.get(offset)));
+            send(sent);
         }
+    }
+
+    /** The follower keeps parts that come early, so only the first that it lacks is sent again. */
+    private void resend() {
+        if (taken < sent) {
+            resent = taken;
+            send(taken);
+        }
+    }
+
+    private void send(long number) {
+        int offset = (int) (number - firstNumber);
+        boolean endsBatch = offset == parts.size() - 1;
+        source.peers().send(member, new SnapshotPart(source.term(), epoch, number, endsBatch, parts.get(offset)));
     }
 
     private void read() {
