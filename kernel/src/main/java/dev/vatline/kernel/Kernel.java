@@ -41,7 +41,9 @@ public interface Kernel {
 
     void clientDisconnected(long connection);
 
-    /** Does about {@code budget} turns and other small steps, and returns whether more are ready. */
+    /** Does about {@code budget} turns and other small steps, and returns whether more are ready.
+     * It stops early when the batch is full, and then does no more until it is sealed.
+     */
     boolean work(int budget);
 
     /** How long the driver may sleep before it calls {@link #work} and {@link #shouldSeal}, or Long.MAX_VALUE. */
@@ -54,6 +56,9 @@ public interface Kernel {
     List<Output> seal();
 
     Census census();
+
+    /** The connections that have the most under way, largest first. */
+    List<Backlog> backlogs(int limit);
 
     /** The most recent failures that nobody observed, oldest first. */
     List<Unobserved> failures();

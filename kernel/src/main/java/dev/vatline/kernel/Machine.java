@@ -17,8 +17,9 @@ import java.util.List;
 /** The kernel: takes the agenda's tasks in turn, and decides when what they did is worth a commit. */
 final class Machine implements Kernel {
     private static final long NEVER = Long.MAX_VALUE;
-    private static final int LARGE_BATCH_CHANGES = 20_000;
+
     private static final int STEP_ALARMS = 64;
+    private static final int EXAMINED_CONNECTIONS = 10_000;
 
     private final Settings settings;
     private final Store store;
@@ -55,6 +56,7 @@ final class Machine implements Kernel {
 
     @Override
     public void receive(int peer, byte[] packet) {
+        store.noteBytes(packet.length);
         protocol.router.receive(peer, packet);
     }
 
@@ -70,6 +72,7 @@ final class Machine implements Kernel {
 
     @Override
     public void receiveFromClient(long connection, byte[] packet) {
+        store.noteBytes(packet.length);
         hosting.clients.receive(connection, packet);
     }
 
@@ -81,7 +84,8 @@ final class Machine implements Kernel {
     @Override
     public boolean work(int budget) {
         alarms.takeDue(STEP_ALARMS).forEach(hosting.scheduler::ring);
-        for (int steps = 0; steps < budget && !agenda.isEmpty(); steps++) {
+        protocol.router.endStep();
+        for (int steps = 0; steps < budget && !agenda.isEmpty() && !store.isBatchFull(); steps++) {
             Agenda.Task task = agenda.take();
             switch (task.kind()) {
                 case VAT -> steps += hosting.scheduler.run(task.subject(), budget - steps) - 1;
@@ -101,7 +105,8 @@ final class Machine implements Kernel {
         }
         long sealMillis = Math.min(lazySealMillis, protocol.links.dueMillis());
         long untilSeal = sealMillis == NEVER ? NEVER : sealMillis - steadyMillis;
-        long untilAlarm = alarms.dueMillis() == NEVER ? NEVER : alarms.dueMillis() - store.timeMillis();
+        long alarmMillis = Math.min(alarms.dueMillis(), hosting.clients.dueMillis());
+        long untilAlarm = alarmMillis == NEVER ? NEVER : alarmMillis - store.timeMillis();
         return Math.max(0, Math.min(untilSeal, untilAlarm));
     }
 
@@ -109,8 +114,8 @@ final class Machine implements Kernel {
     public boolean shouldSeal() {
         noteLazyChanges();
         return Math.min(lazySealMillis, protocol.links.dueMillis()) <= steadyMillis
-                || hosting.clients.hasNews()
-                || store.changes() >= LARGE_BATCH_CHANGES;
+                || hosting.clients.dueMillis() <= store.timeMillis()
+                || store.isBatchFull();
     }
 
     @Override
@@ -142,10 +147,16 @@ final class Machine implements Kernel {
                 store.size(Space.INBOXES)
                         + store.size(Space.HELD)
                         + store.size(Space.PARKED)
-                        + store.size(Space.OPEN_CALLS),
+                        + store.size(Space.OPEN_CALLS)
+                        + store.size(Space.PACED_CALLS),
                 protocol.links.unacknowledgedFrames(),
                 store.size(Space.FAILURES),
                 protocol.router.anomalies());
+    }
+
+    @Override
+    public List<Backlog> backlogs(int limit) {
+        return protocol.connections.backlogs(EXAMINED_CONNECTIONS, limit);
     }
 
     @Override
@@ -166,7 +177,7 @@ final class Machine implements Kernel {
     }
 
     private void noteLazyChanges() {
-        if (hasStarted && lazySealMillis == NEVER && store.changes() > 0) {
+        if (hasStarted && lazySealMillis == NEVER && store.hasChanges()) {
             lazySealMillis = steadyMillis + settings.lazyMillis();
         }
     }

@@ -18,7 +18,8 @@ public record Settings(
         long resendMillis,
         long sessionMillis,
         long lastingSessionMillis,
-        long idempotencyMillis) {
+        long idempotencyMillis,
+        Caps caps) {
     public static final Settings DEFAULT = new Settings(
             32_768,
             100,
@@ -26,4 +27,27 @@ public record Settings(
             Duration.ofMinutes(10).toMillis(),
             Duration.ofDays(7).toMillis(),
             Duration.ofDays(1).toMillis());
+
+    /** With the default caps. */
+    public Settings(
+            int cachedRows,
+            long lazyMillis,
+            long resendMillis,
+            long sessionMillis,
+            long lastingSessionMillis,
+            long idempotencyMillis) {
+        this(
+                cachedRows,
+                lazyMillis,
+                resendMillis,
+                sessionMillis,
+                lastingSessionMillis,
+                idempotencyMillis,
+                Caps.DEFAULT);
+    }
+
+    public Settings with(Caps newCaps) {
+        return new Settings(
+                cachedRows, lazyMillis, resendMillis, sessionMillis, lastingSessionMillis, idempotencyMillis, newCaps);
+    }
 }

@@ -5,7 +5,7 @@ import dev.vatline.kernel.bytes.Encoder;
 
 /** What one kernel says to another, or to itself. All frames share one order, which the gate keeps. */
 public sealed interface Frame
-        permits Call, Frame.Count, Frame.Watch, Frame.Resolved, Frame.Close, Frame.Splice, Frame.Resolve {
+        permits Call, Frame.Count, Frame.Watch, Frame.Resolved, Frame.Close, Frame.Splice, Frame.Resolve, Frame.Credit {
     /** Adds to the count at the target's home, or subtracts. With no change, it only shrinks a fence. */
     record Count(long target, long change) implements Frame {}
 
@@ -57,6 +57,9 @@ public sealed interface Frame
     /** Uses a resolver. */
     record Resolve(long target, Resolution resolution) implements Frame {}
 
+    /** Tells a source that a call which was charged to it has been delivered or rejected. */
+    record Credit(Charge charge) implements Frame {}
+
     default void write(Encoder out) {
         switch (this) {
             case Call call -> call.writeFields(out.tag(0));
@@ -76,6 +79,7 @@ public sealed interface Frame
             case Splice splice ->
                 out.tag(5).name(splice.target).name(splice.ticket).number(splice.calls);
             case Resolve resolve -> resolve.resolution.write(out.tag(6).name(resolve.target));
+            case Credit(Charge charge) -> charge.write(out.tag(7));
         }
     }
 
@@ -89,6 +93,7 @@ public sealed interface Frame
             case 4 -> new Close(in.name(), in.flag(), in.name(), in.choice(Reach.values()), in.names());
             case 5 -> new Splice(in.name(), in.name(), in.amount());
             case 6 -> new Resolve(in.name(), Resolution.read(in));
+            case 7 -> new Credit(Charge.read(in));
             default -> throw Decoder.unknown("frame", tag);
         };
     }

@@ -184,6 +184,11 @@ public final class Links {
         touchedDueMillis = Long.MAX_VALUE;
     }
 
+    /** The size of the sealed frames that a kernel has not acknowledged. */
+    public long backlogBytes(int receiver) {
+        return receiver == self ? 0 : link(receiver).outbox.backlogBytes();
+    }
+
     public long unacknowledgedFrames() {
         return links.values().stream()
                 .mapToLong(link -> link.outbox.sent() - link.outbox.acknowledged())

@@ -49,6 +49,9 @@ public final class Entry {
 
     public long keeper;
 
+    /** Set once a send on it has been refused, so that no later one can run in its place. */
+    Outcome.@Nullable Failure cut;
+
     long ticket = Names.NONE;
     long calls;
     Follows follows = Follows.NOBODY;
@@ -90,9 +93,21 @@ public final class Entry {
         return outcome == null && Names.isPromise(handle.name);
     }
 
+    /** A resolver never breaks, as resolutions always flow. */
+    void breakWith(Outcome.Failure failure) {
+        if (Names.kind(handle.name) != Names.Kind.RESOLVER) {
+            cut = failure;
+        }
+    }
+
     void write(Encoder out) {
         handle.write(out);
-        out.number(mentions).number(lastFrame).flag(isLingering).number(kept).number(keeper);
+        out.number(mentions)
+                .number(lastFrame)
+                .flag(isLingering)
+                .number(kept)
+                .number(keeper)
+                .optional(cut, Outcome::write);
         if (Names.isPromise(handle.name)) {
             out.name(ticket).number(calls).choice(follows).flag(isShared).optional(outcome, Outcome::write);
             out.names(via).number(lastDirectCall).flag(mayLoop);
@@ -107,6 +122,7 @@ public final class Entry {
         entry.isLingering = in.flag();
         entry.kept = in.number();
         entry.keeper = in.number();
+        entry.cut = in.optional(Outcome::readFailure);
         if (Names.isPromise(entry.handle.name)) {
             entry.ticket = in.name();
             entry.calls = in.number();

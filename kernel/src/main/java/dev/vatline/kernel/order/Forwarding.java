@@ -5,6 +5,7 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
@@ -16,6 +17,7 @@ import java.util.Objects;
 public final class Forwarding {
     private static final int STEP_FRAMES = 16;
 
+    private final Store store;
     private final Handles handles;
     private final Transit transit;
     private final Packing packing;
@@ -23,7 +25,15 @@ public final class Forwarding {
     private final Replies replies;
     private final Relay relay;
 
-    public Forwarding(Handles handles, Transit transit, Packing packing, Places places, Replies replies, Relay relay) {
+    public Forwarding(
+            Store store,
+            Handles handles,
+            Transit transit,
+            Packing packing,
+            Places places,
+            Replies replies,
+            Relay relay) {
+        this.store = store;
         this.handles = handles;
         this.transit = transit;
         this.packing = packing;
@@ -38,7 +48,7 @@ public final class Forwarding {
         if (place == null) {
             return;
         }
-        for (int i = 0; i < STEP_FRAMES; i++) {
+        for (int i = 0; i < STEP_FRAMES && (i == 0 || !store.isBatchFull()); i++) {
             if (!place.held.isEmpty()) {
                 forward(promise, place, places.held.pop(promise, place.held));
             } else if (!place.watchers.isEmpty()) {

@@ -8,6 +8,9 @@ public interface Mailboxes {
     /** Adds mail to an open vat's inbox, and returns its index. */
     long post(long vat, Mail mail);
 
-    /** Has the vat act on a promise that has settled, before it reads more mail. */
-    void noteSettled(long vat, long promise);
+    /** Has a vat act on a promise that has settled, or on a continuation that is ready, before it reads more mail. */
+    void notice(long vat, long name);
+
+    /** What a vat is called, or nothing if it has ended. */
+    String nameOf(long vat);
 }

@@ -5,6 +5,7 @@ import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
@@ -13,9 +14,9 @@ import dev.vatline.kernel.turn.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Forks references out of a c-list. Each copy takes its handle's fence along, so the recipient follows the giver. */
@@ -23,33 +24,45 @@ public final class Packing {
     /** What a holder's outcome comes to, once a promise that it knows to have settled is replaced by its value. */
     record Known(Outcome outcome, long[] via) {}
 
+    private final Store store;
     private final Handles handles;
     private final CLists clists;
     private final Transit transit;
 
-    public Packing(Handles handles, CLists clists, Transit transit) {
+    public Packing(Store store, Handles handles, CLists clists, Transit transit) {
+        this.store = store;
         this.handles = handles;
         this.clists = clists;
         this.transit = transit;
     }
 
     Known follow(long holder, Outcome outcome) {
-        if (outcome instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
-            Entry entry = clists.use(holder, name);
-            if (entry.outcome != null) {
-                return new Known(entry.outcome, entry.via);
-            }
+        if (!(outcome instanceof Outcome.Reference(long name))) {
+            return new Known(outcome, Via.NONE);
         }
-        return new Known(outcome, Via.NONE);
+        Entry entry = clists.use(holder, name);
+        Outcome.Failure cut = cutOf(holder, entry);
+        if (cut != null) {
+            return new Known(cut.asRan(), Via.NONE);
+        }
+        return entry.outcome == null ? new Known(outcome, Via.NONE) : new Known(entry.outcome, entry.via);
     }
 
     Parcel parcel(long holder, Value value, Carrier carrier) {
-        return new Parcel(value, copies(holder, value.references(), carrier));
+        if (value.references().length == 0) {
+            return new Parcel(value, List.of());
+        }
+        Bag bag = new Bag(holder, carrier);
+        return new Parcel(bag.add(value), bag.close());
     }
 
     /** Packs an outcome that is not an unresolved promise. */
     Answer answer(long holder, Known known, Carrier carrier) {
-        Answer answer = new Answer(known.outcome, copies(holder, known.outcome.references(), carrier), known.via);
+        if (known.outcome.references().length == 0) {
+            return new Answer(known.outcome, List.of(), known.via);
+        }
+        Bag bag = new Bag(holder, carrier);
+        Answer answer = new Answer(bag.add(known.outcome), bag.close(), known.via);
         if (answer.sizeBytes() <= Limits.FRAME_BYTES) {
             return answer;
         }
@@ -64,35 +77,72 @@ public final class Packing {
                 : null;
     }
 
-    private List<Copy> copies(long holder, long[] references, Carrier carrier) {
-        if (references.length == 0) {
-            return List.of();
-        }
-        List<Copy> copies = new ArrayList<>(references.length);
-        Set<Long> seen = new HashSet<>();
-        Deque<long[]> pending = new ArrayDeque<>(List.of(references));
-        while (!pending.isEmpty()) {
-            for (long name : pending.poll()) {
-                if (seen.add(name)) {
-                    Copy copy = copy(clists.use(holder, name), carrier);
-                    copies.add(copy);
-                    if (copy instanceof Copy.Settled settled) {
-                        pending.add(settled.outcome().references());
-                    }
-                }
-            }
-        }
-        return copies;
+    /** Why a reference, or the object that it has settled to, is broken for its holder. Null if it is not. */
+    Outcome.@Nullable Failure cutOf(long holder, Entry entry) {
+        return entry.cut == null && entry.outcome instanceof Outcome.Reference(long object)
+                ? clists.use(holder, object).cut
+                : entry.cut;
     }
 
-    private Copy copy(Entry entry, Carrier carrier) {
-        if (entry.outcome != null) {
-            return new Copy.Settled(entry.handle.name, entry.via, entry.outcome);
+    /** The copies for one value. */
+    private final class Bag {
+        private final long holder;
+        private final Carrier carrier;
+        private final List<Copy> copies = new ArrayList<>();
+        private final Map<Long, Long> sentAs = new HashMap<>();
+        private final Deque<Entry> pending = new ArrayDeque<>();
+
+        Bag(long holder, Carrier carrier) {
+            this.holder = holder;
+            this.carrier = carrier;
         }
-        if (!entry.isUnresolved()) {
-            return handles.split(entry.handle);
+
+        Value add(Value value) {
+            long[] names = value.references().clone();
+            for (int i = 0; i < names.length; i++) {
+                names[i] = sentAs.computeIfAbsent(names[i], this::enter);
+            }
+            return new Value(value.bytes(), names);
         }
-        entry.isShared = true;
-        return transit.pass(entry.handle, entry.calls > 0 || entry.follows != Entry.Follows.NOBODY, carrier);
+
+        Outcome add(Outcome outcome) {
+            return switch (outcome) {
+                case Outcome.Data(Value value) -> new Outcome.Data(add(value));
+                case Outcome.Reference(long object) ->
+                    new Outcome.Reference(sentAs.computeIfAbsent(object, this::enter));
+                case Outcome.Failure _ -> outcome;
+            };
+        }
+
+        List<Copy> close() {
+            while (!pending.isEmpty()) {
+                copies.add(copy(pending.poll()));
+            }
+            return copies;
+        }
+
+        /** A broken reference goes as a new, broken promise, so the recipient's own grip on the object is unharmed. */
+        private long enter(long name) {
+            Entry entry = clists.use(holder, name);
+            Outcome.Failure cut = cutOf(holder, entry);
+            if (cut == null) {
+                pending.add(entry);
+                return name;
+            }
+            long broken = store.fresh(Names.Kind.PROMISE);
+            copies.add(new Copy.Settled(broken, Via.NONE, cut.asRan()));
+            return broken;
+        }
+
+        private Copy copy(Entry entry) {
+            if (entry.outcome != null) {
+                return new Copy.Settled(entry.handle.name, entry.via, add(entry.outcome));
+            }
+            if (!entry.isUnresolved()) {
+                return handles.split(entry.handle);
+            }
+            entry.isShared = true;
+            return transit.pass(entry.handle, entry.calls > 0 || entry.follows != Entry.Follows.NOBODY, carrier);
+        }
     }
 }

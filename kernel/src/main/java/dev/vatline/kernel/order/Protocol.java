@@ -5,6 +5,7 @@ import dev.vatline.kernel.link.Gate;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Outcome;
 import java.util.function.Consumer;
@@ -22,13 +23,19 @@ public final class Protocol {
     public final Retirement retirement;
     final Places places;
     public final Replies replies;
+    public final Connections connections;
     public final Forwarding forwarding;
     public final Sending sending;
     public final Router router;
 
     /** {@code unobserved} gets each rejection that nobody is waiting for. */
     public Protocol(
-            Store store, Settings settings, Agenda agenda, Mailboxes mailboxes, Consumer<Outcome.Failure> unobserved) {
+            Store store,
+            Settings settings,
+            Agenda agenda,
+            Alarms alarms,
+            Mailboxes mailboxes,
+            Consumer<Outcome.Failure> unobserved) {
         Seams seams = new Seams(store, agenda);
         Gate gate = new Gate(store, agenda, seams);
         links = new Links(store, settings, gate);
@@ -36,15 +43,16 @@ public final class Protocol {
         handles = new Handles(store, links, exports);
         clists = new CLists(store, handles);
         transit = new Transit(store, handles);
-        packing = new Packing(handles, clists, transit);
+        packing = new Packing(store, handles, clists, transit);
         shortening = new Shortening(handles, clists, transit, mailboxes);
         Loops loops = new Loops(clists);
         adoption = new Adoption(store, handles, clists, transit, shortening, loops);
         retirement = new Retirement(store, agenda, links, handles, clists, shortening, loops);
         places = new Places(store, agenda, handles, clists, transit, adoption);
         replies = new Replies(store, links, handles, clists, transit, packing, places, unobserved);
+        connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
         Relay relay = new Relay(store, handles, transit, places, replies);
-        forwarding = new Forwarding(handles, transit, packing, places, replies, relay);
+        forwarding = new Forwarding(store, handles, transit, packing, places, replies, relay);
         sending = new Sending(store.kernel(), this, relay);
         router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);
     }

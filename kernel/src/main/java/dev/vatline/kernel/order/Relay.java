@@ -57,8 +57,11 @@ public final class Relay {
         if (steps.sizeBytes() > Limits.FRAME_BYTES) {
             envelope.fill(new Frame.Count(draft.through.name, 0));
             transit.discard(steps);
+            replies.credit(draft.context);
             return Position.NONE;
         }
+        store.noteBytes(
+                draft.through.home == store.kernel() ? steps.first().value().sizeBytes() : steps.sizeBytes());
         Lineage lineage = reply.place() == Names.NONE
                 ? Lineage.NONE
                 : draft.lineage.call() == Names.NONE ? Lineage.of(reply.place()) : draft.lineage;

@@ -2,6 +2,8 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
@@ -19,7 +21,7 @@ import java.util.function.Function;
 
 /** Gives a call's outcome to its place and to its watcher. */
 public final class Replies {
-    private final int self;
+    private final Store store;
     private final Links links;
     private final Handles handles;
     private final CLists clists;
@@ -38,7 +40,7 @@ public final class Replies {
             Packing packing,
             Places places,
             Consumer<Outcome.Failure> unobserved) {
-        this.self = store.kernel();
+        this.store = store;
         this.links = links;
         this.handles = handles;
         this.clists = clists;
@@ -56,7 +58,16 @@ public final class Replies {
     /** Ends a call that will never be delivered. */
     public void reject(Call call, Outcome.Failure cause) {
         transit.discard(call.steps());
+        credit(call.context());
         fail(call.reply(), cause.asNotRun());
+    }
+
+    /** Lets a call's source know, in good time, that it is no longer under way. */
+    public void credit(Context context) {
+        Charge charge = context.charge();
+        if (charge != null) {
+            links.post(Names.maker(charge.vat()), Fence.NONE, false).fill(new Frame.Credit(charge));
+        }
     }
 
     void fail(Reply reply, Outcome.Failure failure) {
@@ -65,15 +76,11 @@ public final class Replies {
             unobserved.accept(failure);
         }
         if (wanted.watcher() != null) {
-            fail(wanted.watcher(), failure);
+            answer(wanted.watcher(), _ -> Answer.of(failure));
         }
         if (wanted.place() != Names.NONE) {
             places.resolve(wanted.place(), Answer.of(failure), false);
         }
-    }
-
-    void fail(Watcher watcher, Outcome.Failure failure) {
-        answer(watcher, _ -> Answer.of(failure));
     }
 
     /** Gives a reply the outcome of a turn that ran, which is in terms of that vat's c-list. */
@@ -98,7 +105,7 @@ public final class Replies {
     /** Packs an outcome for a place in this kernel, which must take it within this step. */
     Resolution resolution(long vat, Packing.Known known) {
         Resolution onward = packing.onward(vat, known);
-        return onward != null ? onward : packing.answer(vat, known, new Carrier(self, Position.NONE));
+        return onward != null ? onward : packing.answer(vat, known, new Carrier(store.kernel(), Position.NONE));
     }
 
     /** Sends a watcher its answer, straight to its kernel. */
@@ -108,6 +115,7 @@ public final class Replies {
         if (watcher.ran() && answer.outcome() instanceof Outcome.Failure failure) {
             answer = new Answer(failure.asRan(), List.of(), answer.via());
         }
+        store.noteBytes(answer.sizeBytes());
         envelope.fill(new Frame.Resolved(watcher.holder(), watcher.ticket(), answer));
     }
 }

@@ -2,6 +2,7 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Gate;
@@ -25,6 +26,7 @@ public final class Router {
     private final Retirement retirement;
     private final Places places;
     private final Replies replies;
+    private final Connections connections;
     private final Forwarding forwarding;
     private final Mailboxes mailboxes;
     private long anomalies;
@@ -47,6 +49,7 @@ public final class Router {
         this.retirement = protocol.retirement;
         this.places = protocol.places;
         this.replies = protocol.replies;
+        this.connections = protocol.connections;
         this.forwarding = forwarding;
         this.mailboxes = mailboxes;
     }
@@ -101,6 +104,7 @@ public final class Router {
             case Frame.Splice _ -> {}
             case Frame.Resolved resolved -> resolved(resolved);
             case Frame.Resolve resolve -> resolve(resolve);
+            case Frame.Credit(Charge charge) -> connections.credit(charge);
         }
     }
 

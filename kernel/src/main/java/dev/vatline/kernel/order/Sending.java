@@ -1,6 +1,7 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Lineage;
@@ -46,6 +47,7 @@ public final class Sending {
     private final Shortening shortening;
     private final Places places;
     private final Replies replies;
+    private final Connections connections;
     private final Relay relay;
 
     Sending(int self, Protocol protocol, Relay relay) {
@@ -58,6 +60,7 @@ public final class Sending {
         this.shortening = protocol.shortening;
         this.places = protocol.places;
         this.replies = protocol.replies;
+        this.connections = protocol.connections;
         this.relay = relay;
     }
 
@@ -80,14 +83,26 @@ public final class Sending {
     }
 
     /** Sends a chain: the first message to {@code target}, and each of the others to the result of the one before. */
-    public void send(long vat, long target, List<Value> messages, Result result, Context context) {
+    public void send(Actor actor, long target, List<Value> messages, Result result) {
+        long vat = actor.vat();
         Entry entry = clists.use(vat, target);
         Outcome known = entry.outcome == null ? new Outcome.Reference(target) : entry.outcome;
         if (!(known instanceof Outcome.Reference(long name))) {
             refuse(vat, result, known instanceof Outcome.Failure failure ? failure.asNotRun() : Errors.notCallable());
             return;
         }
-        Handle through = name == target ? entry.handle : clists.use(vat, name).handle;
+        Entry direct = name == target ? entry : clists.use(vat, name);
+        Handle through = direct.handle;
+        Outcome.Failure cut = packing.cutOf(vat, entry);
+        if (cut == null && !actor.isClient() && !Names.isHost(actor.object())) {
+            cut = connections.refusal(vat, through.home);
+        }
+        if (cut != null) {
+            direct.breakWith(cut);
+            refuse(vat, result, cut);
+            return;
+        }
+        Context context = context(actor, through, messages);
         Call.Tag tag = entry.isUnresolved() ? new Call.Tag(entry.ticket, ++entry.calls) : null;
         Relay.Draft draft = new Relay.Draft(
                 through,
@@ -105,6 +120,30 @@ public final class Sending {
         };
         if (name != target && position != Position.NONE) {
             entry.lastDirectCall = Position.sequence(position);
+        }
+    }
+
+    /** Makes a promise that resolves when a reference's connection has room. */
+    public void awaitRoom(Actor actor, long reference, long promise) {
+        makePlace(actor.vat(), promise);
+        connections.awaitRoom(actor.vat(), actor.connection(homeOf(actor.vat(), reference)), promise);
+    }
+
+    /** The kernel that the next send on a reference would go to. */
+    public int homeOf(long vat, long reference) {
+        Entry entry = clists.use(vat, reference);
+        return entry.outcome instanceof Outcome.Reference(long object) ? Names.maker(object) : entry.handle.home;
+    }
+
+    public boolean isBroken(long vat, long reference) {
+        return packing.cutOf(vat, clists.use(vat, reference)) != null;
+    }
+
+    public void renew(long vat, long reference) {
+        Entry entry = clists.use(vat, reference);
+        entry.cut = null;
+        if (entry.outcome instanceof Outcome.Reference(long object)) {
+            clists.use(vat, object).cut = null;
         }
     }
 
@@ -137,10 +176,21 @@ public final class Sending {
             relay.relay(draft, call.reply(), false);
         } else {
             transit.discard(rest);
+            replies.credit(call.context());
             replies.fail(
                     call.reply(),
                     known.outcome() instanceof Outcome.Failure failure ? failure.asNotRun() : Errors.notCallable());
         }
+    }
+
+    /** A host works for all of its kernel's vats and clients, so it is neither slowed nor cut. */
+    private Context context(Actor actor, Handle through, List<Value> messages) {
+        long sizeBytes = 0;
+        for (Value message : messages) {
+            sizeBytes += message.sizeBytes();
+        }
+        Charge charge = Names.isHost(actor.object()) ? null : connections.charge(actor, through.home, sizeBytes);
+        return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge);
     }
 
     private void makePlace(long vat, long promise) {

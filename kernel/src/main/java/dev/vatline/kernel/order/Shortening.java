@@ -51,8 +51,11 @@ public final class Shortening {
         entry.lastFrame = leaveOldPath(holder, entry, outcome, isAnswer);
         entry.via = entry.isShared && !Via.contains(via, promise) ? Via.join(new long[] {promise}, via) : via;
         clists.markSettled(holder, entry, outcome);
+        if (entry.cut != null && outcome instanceof Outcome.Reference(long object)) {
+            clists.use(holder, object).breakWith(entry.cut);
+        }
         if (entry.kept > 0 || !entry.waiters().isEmpty()) {
-            mailboxes.noteSettled(holder, promise);
+            mailboxes.notice(holder, promise);
         }
         return true;
     }

@@ -27,7 +27,7 @@ public final class Tally {
     private final List<String> problems = new ArrayList<>();
 
     public void read(Rows rows) {
-        for (Space busy : List.of(Space.AGENDA, Space.OUTBOXES, Space.PARKED, Space.LINGERING)) {
+        for (Space busy : List.of(Space.AGENDA, Space.OUTBOXES, Space.PARKED, Space.LINGERING, Space.PACES)) {
             busy.forEach(rows, (key, _) -> problems.add("not at rest: " + busy + " has " + key));
         }
         Space.EXPORTS.forEach(rows, (key, in) -> {

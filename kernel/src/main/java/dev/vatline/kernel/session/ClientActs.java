@@ -25,6 +25,9 @@ final class ClientActs {
                 outcome.write(out.tag(6).name(call));
             case Act.Publish(String label, long object) ->
                 out.tag(7).text(label).name(object);
+            case Act.AwaitRoom(long reference, long promise) ->
+                out.tag(8).name(reference).name(promise);
+
             case Act.OfVat _ -> throw new IllegalArgumentException("a client cannot " + act);
         }
     }
@@ -44,6 +47,7 @@ final class ClientActs {
             case 5 -> new Act.Release(in.name(), in.count());
             case 6 -> new Act.Answer(in.name(), Outcome.read(in));
             case 7 -> new Act.Publish(in.text(), in.name());
+            case 8 -> new Act.AwaitRoom(in.name(), in.name());
             default -> throw Decoder.unknown("act", tag);
         };
     }

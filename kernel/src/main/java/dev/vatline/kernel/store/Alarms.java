@@ -8,12 +8,16 @@ import java.util.Objects;
 public final class Alarms {
     /** What an alarm is for. Stored by position, so new kinds go at the end. */
     public enum Kind {
-        CONTINUATION,
-        SESSION
+        /** The id becomes one of the vat's notices. */
+        NOTICE,
+        /** The session may have expired. */
+        SESSION,
+        /** The connection in the detail needs another look. */
+        CONNECTION
     }
 
     /** One alarm of a vat. No two alarms have the same id and deadline. */
-    public record Alarm(Kind kind, long vat, long id) {}
+    public record Alarm(Kind kind, long vat, long id, long detail) {}
 
     private static final Key END = new Key(Long.MAX_VALUE, 0);
 
@@ -27,8 +31,9 @@ public final class Alarms {
         this.store = store;
         alarms = store.table(
                 Space.ALARMS,
-                (alarm, out) -> out.choice(alarm.kind).name(alarm.vat).name(alarm.id),
-                in -> new Alarm(in.choice(Kind.values()), in.name(), in.name()));
+                (alarm, out) ->
+                        out.choice(alarm.kind).name(alarm.vat).name(alarm.id).number(alarm.detail),
+                in -> new Alarm(in.choice(Kind.values()), in.name(), in.name(), in.number()));
     }
 
     public void set(long deadlineMillis, Alarm alarm) {

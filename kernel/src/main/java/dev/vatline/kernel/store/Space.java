@@ -70,7 +70,17 @@ public enum Space {
     /** (session, 0): its incarnation, leases and windows. */
     SESSIONS(29),
     /** (0, 0): how many c-list entries there are of each kind. */
-    ENTRY_COUNTS(30);
+    ENTRY_COUNTS(30),
+    /** (vat, connection): its undelivered bytes, and who waits for it. */
+    CONNECTIONS(31),
+    /** (roster, name): a connection's waiters after its first. */
+    CONNECTION_WAITERS(32),
+    /** (vat, object): its debt, while it is paced. */
+    PACES(33),
+    /** (object, index): a call that waits for a paced object. */
+    PACED_CALLS(34),
+    /** (object, index): a continuation that waits for a paced object. */
+    PACED_CONTINUATIONS(35);
 
     /** One more than the highest code. */
     static final int CODES = values().length;

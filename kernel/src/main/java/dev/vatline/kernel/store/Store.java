@@ -15,6 +15,8 @@ public final class Store {
     public static final int VERSION = 1;
 
     private static final byte[] HEADER_KEY = {Space.HEADER.code()};
+    private static final int FULL_BATCH_CHANGES = 20_000;
+    private static final int FULL_BATCH_BYTES = 4 << 20;
 
     private final int kernel;
     private final Rows rows;
@@ -25,6 +27,7 @@ public final class Store {
     private long nextSerial = Names.FIRST_SERIAL;
     private long timeMillis;
     private long changes;
+    private long handledBytes;
 
     public Store(int kernel, Rows rows, int cachedRows) {
         this.kernel = kernel;
@@ -90,9 +93,18 @@ public final class Store {
                 .sum();
     }
 
-    /** Roughly how many rows have changed since the last flush. Zero only if none has. */
-    public long changes() {
-        return changes;
+    public boolean hasChanges() {
+        return changes > 0;
+    }
+
+    /** Notes bytes that stay in memory until the next flush. */
+    public void noteBytes(long bytes) {
+        handledBytes += bytes;
+    }
+
+    /** Whether so much has been read and changed that the kernel should stop and flush. */
+    public boolean isBatchFull() {
+        return changes >= FULL_BATCH_CHANGES || handledBytes >= FULL_BATCH_BYTES;
     }
 
     /** Writes every change to the rows. Values that were taken from a table must not be used after this. */
@@ -110,6 +122,7 @@ public final class Store {
             rows.put(HEADER_KEY, encoder.finish());
         }
         changes = 0;
+        handledBytes = 0;
     }
 
     /** Notes a change that will reach a table before the next flush. */

@@ -137,8 +137,8 @@ public final class Table<V> {
             }
         }
         addedOrRemoved.clear();
-        return store.rows().scan(from.toBytes(space), to.toBytes(space), limit, false).stream()
-                .map(row -> Key.of(row.key()))
+        return store.rows().keys(from.toBytes(space), to.toBytes(space), limit).stream()
+                .map(Key::of)
                 .toList();
     }
 
@@ -193,6 +193,7 @@ public final class Table<V> {
         }
         slot = new Slot<>(key);
         slot.value = Decoder.whole(bytes, reader);
+        store.noteBytes(bytes.length);
         slot.isStored = true;
         resize(slot, bytes.length);
         cachedSize++;

@@ -30,6 +30,26 @@ public sealed interface Act {
     /** Uses a resolver, which may have been made anywhere. Only the first use to reach its home counts. */
     record Resolve(long resolver, Outcome outcome) implements Common {}
 
+    /**
+     * Makes a promise that resolves, to nothing, when the connection that a reference uses has room: when it has less
+     * than half of the soft limit under way, and is not cut.
+     *
+     * @param promise a fresh name
+     */
+    record AwaitRoom(long reference, long promise) implements Common {}
+
+    /**
+     * Saves a message as {@link Await} does, to be delivered once the connection that a reference now uses is cut, or
+     * at once if the reference is broken. {@link Cancel} withdraws it.
+     */
+    record AwaitCut(long id, long object, Value message, long reference) implements OfVat {}
+
+    /**
+     * Mends a reference that was broken when a send on it was refused. Later sends follow the ones that were saved
+     * before the cut. If the connection is still cut, the next send is refused and breaks it again.
+     */
+    record Renew(long reference) implements OfVat {}
+
     /** Saves the fields of the turn's object, or of one that the turn made. */
     record Save(long object, Value state) implements OfVat {}
 

@@ -44,6 +44,10 @@ public final class Errors {
                 "with the settled promises that it mentions, the value is over " + Limits.FRAME_BYTES + " bytes");
     }
 
+    public static Outcome.Failure connectionCut(String connection, String what, String cap) {
+        return notRun("ConnectionCut", connection + " was cut, because " + what + " passed the cap of " + cap);
+    }
+
     /** For a turn or a request that broke a rule of {@link Act}. */
     public static Outcome.Failure illegalAct(String why) {
         return notRun("IllegalAct", why);

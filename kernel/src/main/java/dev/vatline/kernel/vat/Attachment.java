@@ -7,6 +7,7 @@ import dev.vatline.kernel.turn.Names;
 final class Attachment {
     final long connection;
     final Principal principal;
+    final Receipts receipts = new Receipts();
 
     /** {@link Names#NONE} until it attaches, and again once it is over. */
     long session = Names.NONE;

@@ -1,29 +1,40 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.Output;
+import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.session.Event;
 import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.session.ToClient;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The kernel's end of its clients' connections. */
 public final class Clients {
     private static final int PACKET_BYTES = 1 << 20;
     private static final int EVENT_OVERHEAD_BYTES = 32;
 
+    private final Store store;
+    private final Connections charges;
     private final Sessions sessions;
     private final Events events;
     private final Requests requests;
     private final Map<Long, Attachment> connections = new HashMap<>();
     private final List<Output> farewells = new ArrayList<>();
+    private final Set<Long> pacedSessions = new LinkedHashSet<>();
+    private long pacedUntilMillis = Long.MAX_VALUE;
 
-    Clients(Sessions sessions, Events events, Requests requests) {
+    Clients(Store store, Connections charges, Sessions sessions, Events events, Requests requests) {
+        this.store = store;
+        this.charges = charges;
         this.sessions = sessions;
         this.events = events;
         this.requests = requests;
@@ -50,13 +61,17 @@ public final class Clients {
         }
     }
 
-    public boolean hasNews() {
-        return !farewells.isEmpty() || !events.sessionsWithNews().isEmpty();
+    /** When a seal next has something to tell a client, since the epoch, or Long.MAX_VALUE. */
+    public long dueMillis() {
+        return farewells.isEmpty() && events.sessionsWithNews().isEmpty() ? pacedUntilMillis : 0;
     }
 
     public void seal(List<Output> outputs) {
         outputs.addAll(farewells);
         farewells.clear();
+        events.sessionsWithNews().addAll(pacedSessions);
+        pacedSessions.clear();
+        pacedUntilMillis = Long.MAX_VALUE;
         for (long id : events.sessionsWithNews()) {
             Attachment attachment = sessions.attachment(id);
             if (attachment != null) {
@@ -76,7 +91,7 @@ public final class Clients {
             case FromClient.Request request -> {
                 Session session = sessions.edit(attachment.session);
                 if (request.sequence() == session.savedRequest + 1) {
-                    requests.run(session, attachment.principal, request);
+                    run(attachment, session, request);
                 } else if (request.sequence() > session.savedRequest) {
                     end(attachment, "request " + request.sequence() + " came after " + session.savedRequest);
                 }
@@ -89,13 +104,34 @@ public final class Clients {
                     sessions.wake(session);
                 }
             }
-            case FromClient.Leave _ -> {
-                Session session = sessions.edit(attachment.session);
-                report(attachment, farewells);
-                end(attachment, "the client has left");
-                sessions.leave(session);
-            }
+            case FromClient.Leave _ -> leave(attachment, "the client has left");
         }
+    }
+
+    private void run(Attachment attachment, Session session, FromClient.Request request) {
+        Outcome.Failure cut = requests.cut(session, request);
+        if (cut == null) {
+            attachment.receipts.add(request.sequence(), requests.run(session, attachment.principal, request));
+        } else {
+            leave(attachment, cut.type() + ": " + cut.message());
+        }
+    }
+
+    /** Ends an incarnation, after telling it exactly which of its requests were saved. */
+    private void leave(Attachment attachment, String reason) {
+        Session session = sessions.edit(attachment.session);
+        report(attachment, session.savedRequest, farewells);
+        end(attachment, reason);
+        sessions.leave(session);
+    }
+
+    private void report(Attachment attachment, List<Output> outputs) {
+        long waitMillis = attachment.receipts.payOff(attachment.session, charges);
+        if (waitMillis > 0) {
+            pacedSessions.add(attachment.session);
+            pacedUntilMillis = Math.min(pacedUntilMillis, store.timeMillis() + waitMillis);
+        }
+        report(attachment, attachment.receipts.reportable(sessions.peek(attachment.session).savedRequest), outputs);
     }
 
     private void attach(Attachment attachment, FromClient.Attach attach) {
@@ -135,7 +171,7 @@ public final class Clients {
         events.noteNews(session.id);
     }
 
-    private void report(Attachment attachment, List<Output> outputs) {
+    private void report(Attachment attachment, long saved, List<Output> outputs) {
         Session session = sessions.peek(attachment.session);
         List<ToClient> messages = new ArrayList<>();
         if (!attachment.isGreeted) {
@@ -151,11 +187,11 @@ public final class Clients {
             messages.add(new ToClient.Numbered(attachment.eventsSent, event));
             sizeBytes += EVENT_OVERHEAD_BYTES + event.sizeBytes();
         }
-        if (!attachment.isGreeted || attachment.savedSent < session.savedRequest) {
-            messages.add(new ToClient.Saved(session.savedRequest));
+        if (!attachment.isGreeted || attachment.savedSent < saved) {
+            messages.add(new ToClient.Saved(saved));
         }
         attachment.isGreeted = true;
-        attachment.savedSent = session.savedRequest;
+        attachment.savedSent = saved;
         if (!messages.isEmpty()) {
             outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));
         }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A message that a vat has saved for one of its objects. */
 final class Continuation {
+    static final int NO_CONNECTION = -1;
+
     final long object;
     final Value message;
 
@@ -24,6 +26,9 @@ final class Continuation {
     /** How many more of its promises must settle. */
     long missing;
 
+    /** The connection whose cut it waits for, or {@link #NO_CONNECTION}. */
+    int connection = NO_CONNECTION;
+
     Continuation(
             long object, Value message, long[] promises, long deadlineMillis, @Nullable Trace trace, boolean isCall) {
         this.object = object;
@@ -37,13 +42,14 @@ final class Continuation {
     void write(Encoder out) {
         message.write(out.name(object));
         out.names(promises).number(deadlineMillis == Act.Await.NEVER ? 0 : deadlineMillis + 1);
-        out.optional(trace, Trace::write).flag(isCall).number(missing);
+        out.optional(trace, Trace::write).flag(isCall).number(missing).number(connection - NO_CONNECTION);
     }
 
     static Continuation read(Decoder in) {
         Continuation continuation = new Continuation(
                 in.name(), Value.read(in), in.names(), readDeadline(in), in.optional(Trace::read), in.flag());
         continuation.missing = in.number();
+        continuation.connection = in.count() + NO_CONNECTION;
         return continuation;
     }
 

@@ -1,9 +1,11 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Rosters;
 import dev.vatline.kernel.store.Space;
@@ -12,6 +14,7 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Trace;
+import dev.vatline.kernel.turn.Value;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +27,8 @@ final class Continuations {
     private final Alarms alarms;
     private final CLists clists;
     private final Exports exports;
+    private final Sending sending;
+    private final Connections connections;
     private final Table<Continuation> continuations;
     private final Rosters<Entry.Waiter> waiters;
 
@@ -32,6 +37,8 @@ final class Continuations {
         this.alarms = alarms;
         this.clists = protocol.clists;
         this.exports = protocol.exports;
+        this.sending = protocol.sending;
+        this.connections = protocol.connections;
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
         waiters = new Rosters<>(
                 store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);
@@ -61,6 +68,18 @@ final class Continuations {
         }
     }
 
+    void add(long vat, Act.AwaitCut await, @Nullable Trace trace) {
+        Continuation continuation = new Continuation(
+                await.object(), await.message(), Value.EMPTY.references(), Act.Await.NEVER, trace, false);
+        keep(vat, await.id(), continuation);
+        if (sending.isBroken(vat, await.reference())) {
+            vats.notice(vat, await.id());
+        } else {
+            continuation.connection = sending.homeOf(vat, await.reference());
+            connections.awaitCut(vat, continuation.connection, await.id());
+        }
+    }
+
     /** Saves a message. Unless it has a deadline or waits for promises, only a notice will make it run. */
     void keep(long vat, long id, Continuation continuation) {
         continuations.add(vat, id, continuation);
@@ -68,12 +87,13 @@ final class Continuations {
         clists.mention(vat, continuation.message.references());
         clists.mention(vat, continuation.promises);
         if (continuation.deadlineMillis != Act.Await.NEVER) {
-            alarms.set(continuation.deadlineMillis, new Alarms.Alarm(Alarms.Kind.CONTINUATION, vat, id));
+            alarms.set(continuation.deadlineMillis, new Alarms.Alarm(Alarms.Kind.NOTICE, vat, id, 0));
         }
     }
 
-    boolean exists(long vat, long id) {
-        return continuations.peek(vat, id) != null;
+    @Nullable
+    Continuation peek(long vat, long id) {
+        return continuations.peek(vat, id);
     }
 
     /** Removes a saved message, to run it or to cancel it. Its references stay until the end of the step. */
@@ -93,6 +113,9 @@ final class Continuations {
         clists.unmention(vat, continuation.promises);
         exports.release(continuation.object, 1);
         alarms.cancel(continuation.deadlineMillis, id);
+        if (continuation.connection != Continuation.NO_CONNECTION) {
+            connections.cancelAwaitCut(vat, continuation.connection, id);
+        }
         return continuation;
     }
 

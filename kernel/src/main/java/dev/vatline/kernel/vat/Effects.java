@@ -1,6 +1,7 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Protocol;
@@ -35,7 +36,7 @@ final class Effects {
     }
 
     /**
-     * Applies all but the acts that only a client can make. Only sends and resolutions depend on their order.
+     * Applies all but the acts that only a client can make. Only those that go through handles depend on their order.
      *
      * @param reply the one that a tail call would take over, or null if there can be none
      * @return whether a tail call has taken it over
@@ -44,7 +45,7 @@ final class Effects {
         List<Act> messages = new ArrayList<>();
         for (Act act : acts) {
             switch (act) {
-                case Act.Send _, Act.Resolve _ -> messages.add(act);
+                case Act.Send _, Act.Resolve _, Act.AwaitRoom _, Act.Renew _ -> messages.add(act);
                 case Act.MakeObject(long object) -> makeObject(actor, object);
                 case Act.MakePromise(long promise, long resolver) ->
                     sending.makePromise(actor.vat(), promise, resolver);
@@ -66,11 +67,10 @@ final class Effects {
     private boolean send(Actor actor, List<Act> messages, Uses uses, @Nullable Reply reply) {
         boolean hasTailCall = false;
         for (int i = 0; i < messages.size(); i++) {
-            if (messages.get(i) instanceof Act.Resolve(long resolver, Outcome outcome)) {
-                sending.resolve(actor.vat(), resolver, outcome);
+            if (!(messages.get(i) instanceof Act.Send first)) {
+                applyBetweenSends(actor, messages.get(i));
                 continue;
             }
-            Act.Send first = (Act.Send) messages.get(i);
             Act.Send last = first;
             List<Value> chain = new ArrayList<>(List.of(first.message()));
             long sizeBytes = first.message().sizeBytes();
@@ -86,9 +86,18 @@ final class Effects {
             }
             Sending.Result result = result(last.result(), uses, reply);
             hasTailCall |= result instanceof Sending.Result.Returned;
-            sending.send(actor.vat(), first.target(), chain, result, actor.contextFor(first.target()));
+            sending.send(actor, first.target(), chain, result);
         }
         return hasTailCall;
+    }
+
+    private void applyBetweenSends(Actor actor, Act act) {
+        switch (act) {
+            case Act.Resolve(long resolver, Outcome outcome) -> sending.resolve(actor.vat(), resolver, outcome);
+            case Act.AwaitRoom(long reference, long promise) -> sending.awaitRoom(actor, reference, promise);
+            case Act.Renew(long reference) -> sending.renew(actor.vat(), reference);
+            default -> throw new IllegalArgumentException(act + " has no place among sends");
+        }
     }
 
     private static Sending.Result result(long promise, Uses uses, @Nullable Reply reply) {
@@ -120,7 +129,8 @@ final class Effects {
                     vats.end(export.vat());
                 }
             }
-            case Act.MakeVat _ -> {}
+            case Act.AwaitCut await -> continuations.add(actor.vat(), await, actor.trace());
+            case Act.MakeVat _, Act.Renew _ -> {}
         }
     }
 

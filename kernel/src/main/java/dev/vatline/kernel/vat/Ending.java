@@ -8,18 +8,20 @@ import java.util.Arrays;
 
 /** Takes an ended vat apart in small steps. Its objects stay as names, which reject calls, until nobody holds them. */
 final class Ending {
-    private static final int STEP_ROWS = 64;
+    private static final int STEP_ROWS = 8;
 
     private final Vats vats;
     private final Heap heap;
     private final Continuations continuations;
+    private final Pacing pacing;
     private final Sessions sessions;
     private final Protocol protocol;
 
-    Ending(Vats vats, Heap heap, Continuations continuations, Sessions sessions, Protocol protocol) {
+    Ending(Vats vats, Heap heap, Continuations continuations, Pacing pacing, Sessions sessions, Protocol protocol) {
         this.vats = vats;
         this.heap = heap;
         this.continuations = continuations;
+        this.pacing = pacing;
         this.sessions = sessions;
         this.protocol = protocol;
     }
@@ -29,8 +31,8 @@ final class Ending {
         if (!vat.notices.isEmpty()) {
             vats.notices.pop(vat.id, vat.notices);
         } else if (!vat.inbox.isEmpty()) {
-            discard(vat.inbox.head(), vats.inboxes.pop(vat.id, vat.inbox));
-        } else if (!(vat.isSession && sessions.dismantle(vat.id)) && !removeRows(vat.id)) {
+            discard(vat.inbox.head(), vats.takeMail(vat));
+        } else if (!(vat.isSession && sessions.dismantle(vat.id)) && !pacing.dismantle(vat.id) && !removeRows(vat.id)) {
             vats.remove(vat.id);
             return false;
         }
@@ -57,7 +59,7 @@ final class Ending {
         }
         long[] objects = heap.objects(vat, STEP_ROWS);
         for (long object : objects) {
-            if (heap.removeRows(vat, object, STEP_ROWS)) {
+            if (heap.removeRows(vat, object)) {
                 return true;
             }
             heap.removeState(vat, object);

@@ -20,7 +20,7 @@ import java.util.function.IntFunction;
 
 /** What a client has yet to hear, and the references that it holds because of what it has heard. */
 final class Events {
-    private static final int WINDOW_EVENTS = 8192;
+    static final int WINDOW_EVENTS = 8192;
     private static final int WINDOW_BYTES = 8 << 20;
     private static final int STEP_ENTRIES = 64;
 
@@ -85,6 +85,7 @@ final class Events {
         }
         entry.kept = entry.keeper == session.epoch ? entry.kept + 1 : 1;
         entry.keeper = session.epoch;
+        session.keptNames += entry.kept == 1 ? 1 : 0;
         return entry;
     }
 
@@ -92,6 +93,7 @@ final class Events {
         long kept = kept(session, name);
         if (kept > 0) {
             setKept(session, name, Math.max(0, kept - times));
+            session.keptNames -= times >= kept ? 1 : 0;
         }
     }
 

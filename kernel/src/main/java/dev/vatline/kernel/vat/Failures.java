@@ -51,7 +51,7 @@ public final class Failures {
 
     public boolean retry(long id) {
         Row row = rows.peek(0, id);
-        if (row == null || !vats.isOpen(row.vat) || !continuations.exists(row.vat, id)) {
+        if (row == null || !vats.isOpen(row.vat) || continuations.peek(row.vat, id) == null) {
             return false;
         }
         rows.remove(0, id);

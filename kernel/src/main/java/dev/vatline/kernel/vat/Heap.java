@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Heap {
     private static final int PREFIX_BYTES = 1 + Long.BYTES;
     private static final byte[] NO_KEY = {};
+    private static final int STEP_ROWS = 128;
 
     private final Store store;
     private final CLists clists;
@@ -34,6 +35,7 @@ final class Heap {
     }
 
     void save(long vat, long object, Value state) {
+        store.noteBytes(state.sizeBytes());
         clists.replace(vat, object, states.put(vat, object, state), state);
     }
 
@@ -60,6 +62,7 @@ final class Heap {
     void put(long vat, long owner, byte[] key, @Nullable Value row) {
         Value old = row(owner, key);
         clists.replace(vat, owner, old, row);
+        store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
         if (row != null) {
             Encoder out = new Encoder(row.sizeBytes() + 16);
             row.write(out);
@@ -73,14 +76,16 @@ final class Heap {
         }
     }
 
-    /** Deletes up to {@code limit} of an owner's rows, and returns whether there may be more. */
-    boolean removeRows(long vat, long owner, int limit) {
-        List<Delivery.SavedRow> rows = scan(key(owner, NO_KEY), key(owner + 1, NO_KEY), limit, false);
-        for (Delivery.SavedRow row : rows) {
-            clists.replace(vat, owner, row.value(), null);
-            store.rowsToChange().delete(key(owner, row.key()));
+    /** Deletes some of an owner's rows, and returns whether there may be more. */
+    boolean removeRows(long vat, long owner) {
+        List<byte[]> keys = store.rows().keys(key(owner, NO_KEY), key(owner + 1, NO_KEY), STEP_ROWS);
+        for (byte[] key : keys) {
+            put(vat, owner, Arrays.copyOfRange(key, PREFIX_BYTES, key.length), null);
+            if (store.isBatchFull()) {
+                return true;
+            }
         }
-        return rows.size() == limit;
+        return keys.size() == STEP_ROWS;
     }
 
     private List<Delivery.SavedRow> scan(byte[] from, byte[] to, int limit, boolean descending) {

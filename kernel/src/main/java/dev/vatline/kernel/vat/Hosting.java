@@ -17,20 +17,22 @@ public final class Hosting {
 
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
         Vats vats = new Vats(store, agenda);
-        protocol = new Protocol(store, settings, agenda, vats, this::recordUnobserved);
+        protocol = new Protocol(store, settings, agenda, alarms, vats, this::recordUnobserved);
         Heap heap = new Heap(store, protocol.clists);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
         failures = new Failures(store, vats, continuations);
         Effects effects = new Effects(store, vats, heap, continuations, protocol);
-        Turns turns = new Turns(store, programs, heap, effects, failures, protocol);
+        Pacing pacing = new Pacing(store, vats, alarms, protocol);
+        Turns turns = new Turns(store, programs, heap, effects, failures, pacing, protocol);
         Events events = new Events(store, protocol.clists);
         OpenCalls openCalls = new OpenCalls(store, events, protocol);
         SessionRows rows = new SessionRows(store, settings, heap, continuations);
-        Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows, protocol.clists);
-        Requests requests = new Requests(store.kernel(), vats, effects, sessions, events, openCalls, rows, protocol);
-        clients = new Clients(sessions, events, requests);
-        Ending ending = new Ending(vats, heap, continuations, sessions, protocol);
-        scheduler = new Scheduler(vats, heap, continuations, turns, sessions, ending, protocol);
+        Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows);
+        Requests requests = new Requests(
+                store.kernel(), settings.caps(), vats, effects, sessions, events, openCalls, rows, protocol);
+        clients = new Clients(store, protocol.connections, sessions, events, requests);
+
+        scheduler = new Scheduler(store, vats, heap, continuations, pacing, turns, sessions, protocol);
     }
 
     private void recordUnobserved(Outcome.Failure failure) {

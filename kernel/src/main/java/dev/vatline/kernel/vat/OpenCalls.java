@@ -70,6 +70,9 @@ final class OpenCalls {
             session.deliveredCalls--;
             session.deliveredBytes -= message(call).sizeBytes();
         }
+        if (call.steps().rest() == null) {
+            protocol.replies.credit(call.context());
+        }
         protocol.sending.answer(session.id, call, outcome);
         protocol.clists.unmention(session.id, message(call).references());
         protocol.exports.release(call.target(), 1);

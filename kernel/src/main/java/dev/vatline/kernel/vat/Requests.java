@@ -1,5 +1,9 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.order.Actor;
+import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Protocol;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a client's requests. Each is one turn of its session's vat: all of its acts take effect, or none. */
 final class Requests {
     private final int self;
+    private final Caps caps;
     private final Vats vats;
     private final Effects effects;
     private final Sessions sessions;
@@ -28,6 +33,7 @@ final class Requests {
 
     Requests(
             int self,
+            Caps caps,
             Vats vats,
             Effects effects,
             Sessions sessions,
@@ -36,6 +42,7 @@ final class Requests {
             SessionRows rows,
             Protocol protocol) {
         this.self = self;
+        this.caps = caps;
         this.vats = vats;
         this.effects = effects;
         this.sessions = sessions;
@@ -45,8 +52,27 @@ final class Requests {
         this.protocol = protocol;
     }
 
-    void run(Session session, Principal principal, FromClient.Request request) {
-        Actor actor = new Actor(session.id, Names.NONE, request.trace(), principal.grant());
+    /** Why a client must be cut instead of running a request, or null. A request that sends nothing needs no room. */
+    Outcome.@Nullable Failure cut(Session session, FromClient.Request request) {
+        String source = "this client's session";
+        if (Math.max(session.keptNames, session.events.length() - Events.WINDOW_EVENTS) > caps.clientReferences()) {
+            return Errors.connectionCut(
+                    source, "its references and unread events", Long.toString(caps.clientReferences()));
+        }
+        if (session.eventBytes + vats.edit(session.id).answerBytes > caps.hardBytes()) {
+            return Errors.connectionCut(source, "the results that it has not read", caps.hardBytes() + " bytes");
+        }
+        for (Act act : request.acts()) {
+            if (act instanceof Act.Send) {
+                return protocol.connections.refusal(session.id, Charge.SESSION);
+            }
+        }
+        return null;
+    }
+
+    /** Runs a request, and returns what the client owes for it. */
+    Debt run(Session session, Principal principal, FromClient.Request request) {
+        Actor actor = Actor.ofRequest(session.id, request.trace(), principal.grant());
         FromClient.Once once = request.once();
         Outcome.Failure breach = Rules.check(actor, new Rights(session), request.acts(), Outcome.Data.NOTHING);
         if (breach == null && once != null) {
@@ -72,6 +98,7 @@ final class Requests {
         session.savedRequest = request.sequence();
         events.noteNews(session.id);
         protocol.router.endStep();
+        return actor.debt();
     }
 
     private void apply(Session session, List<Act> acts) {
@@ -123,6 +150,7 @@ final class Requests {
         return switch (act) {
             case Act.Send send -> new long[] {send.result()};
             case Act.MakeObject(long object) -> new long[] {object};
+            case Act.AwaitRoom await -> new long[] {await.promise()};
             case Act.MakePromise(long promise, long resolver) -> new long[] {promise, resolver};
             default -> new long[0];
         };

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Limits;
@@ -76,6 +77,10 @@ final class Rules {
                 use(resolver);
                 check(outcome);
             }
+            case Act.AwaitRoom(long reference, long promise) -> {
+                use(reference);
+                make(promise, Names.Kind.PROMISE);
+            }
             case Act.OfVat ofVat -> checkOfVat(ofVat);
             case Act.OfClient ofClient -> checkOfClient(ofClient);
         }
@@ -99,6 +104,13 @@ final class Rules {
                 check(await.message());
                 check(new Value(Value.EMPTY.bytes(), await.promises()));
             }
+            case Act.AwaitCut await -> {
+                make(await.id(), Names.Kind.RECORD);
+                touch(await.object());
+                check(await.message());
+                use(await.reference());
+            }
+            case Act.Renew(long reference) -> use(reference);
             case Act.Cancel _ -> {}
             case Act.MakeVat make -> {
                 require(Names.isHost(actor.object()), "cannot make vats", actor.object());

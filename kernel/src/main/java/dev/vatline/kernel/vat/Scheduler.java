@@ -5,50 +5,56 @@ import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
 import java.util.Objects;
 
 /** Gives a vat its share of the kernel: a few notices and pieces of mail, in the order that the promises require. */
 public final class Scheduler {
     private static final int SLICE_STEPS = 16;
-    private static final int STEP_ROWS = 256;
 
+    private final Store store;
     private final Vats vats;
     private final Heap heap;
     private final Continuations continuations;
+    private final Pacing pacing;
     private final Turns turns;
     private final Sessions sessions;
     private final Ending ending;
     private final Protocol protocol;
 
     Scheduler(
+            Store store,
             Vats vats,
             Heap heap,
             Continuations continuations,
+            Pacing pacing,
             Turns turns,
             Sessions sessions,
-            Ending ending,
             Protocol protocol) {
+        this.store = store;
         this.vats = vats;
         this.heap = heap;
         this.continuations = continuations;
+        this.pacing = pacing;
         this.turns = turns;
         this.sessions = sessions;
-        this.ending = ending;
         this.protocol = protocol;
+        ending = new Ending(vats, heap, continuations, pacing, sessions, protocol);
     }
 
     /** Does up to {@code budget} steps of an agenda's task, and returns how many. */
     public int run(long id, int budget) {
         Vat vat = vats.edit(id);
         int steps = 0;
-        boolean hasMore = true;
-        while (hasMore && steps < Math.min(budget, SLICE_STEPS)) {
+        boolean hasMore;
+        do {
             hasMore = vat.isEnding ? ending.step(vat) : step(vat);
             protocol.router.endStep();
             steps++;
-        }
+        } while (hasMore && steps < Math.min(budget, SLICE_STEPS) && !store.isBatchFull());
         vat.isScheduled = false;
         if (hasMore) {
             vats.wake(vat);
@@ -58,8 +64,9 @@ public final class Scheduler {
 
     public void ring(Alarms.Alarm alarm) {
         switch (alarm.kind()) {
-            case CONTINUATION -> vats.notice(alarm.vat(), alarm.id());
+            case NOTICE -> vats.notice(alarm.vat(), alarm.id());
             case SESSION -> sessions.expire(alarm.vat());
+            case CONNECTION -> protocol.connections.ring(alarm);
         }
     }
 
@@ -85,36 +92,80 @@ public final class Scheduler {
         return true;
     }
 
-    /** A promise's notice stays at the head until all its waiters have been told, one in each step. */
     private void notice(Vat vat, long name) {
-        Entry entry = Names.isPromise(name) ? protocol.clists.edit(vat.id, name) : null;
-        boolean isSettled = entry != null && !entry.isUnresolved();
-        long ready = Names.isPromise(name) ? Names.NONE : name;
-        if (entry != null && isSettled && !entry.waiters().isEmpty()) {
-            ready = continuations.tellWaiter(vat.id, entry);
+        if (Names.isPromise(name)) {
+            settled(vat, name);
+            return;
         }
-        if (entry == null || !isSettled || entry.waiters().isEmpty()) {
+        vats.notices.pop(vat.id, vat.notices);
+        if (Names.kind(name) == Names.Kind.OBJECT) {
+            catchUp(vat, name);
+        } else {
+            resume(vat, name, true);
+        }
+    }
+
+    /** A promise's notice stays at the head until all its waiters have been told, one in each step. */
+    private void settled(Vat vat, long promise) {
+        Entry entry = protocol.clists.edit(vat.id, promise);
+        Outcome outcome = entry == null ? null : entry.outcome();
+        if (entry == null || outcome == null) {
+            vats.notices.pop(vat.id, vat.notices);
+            return;
+        }
+        long ready = entry.waiters().isEmpty() ? Names.NONE : continuations.tellWaiter(vat.id, entry);
+        if (entry.waiters().isEmpty()) {
             vats.notices.pop(vat.id, vat.notices);
         }
-        Continuation continuation = continuations.take(vat.id, ready);
         if (vat.isSession) {
-            sessions.notice(vat.id, isSettled ? name : Names.NONE, continuation);
-        } else if (continuation != null) {
+            sessions.tell(vat.id, promise, outcome);
+        } else {
+            // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
+            boolean leadsHere =
+                    outcome instanceof Outcome.Reference(long object) && Names.maker(object) == store.kernel();
+            resume(vat, ready, !leadsHere);
+        }
+    }
+
+    private void resume(Vat vat, long id, boolean mayWait) {
+        Continuation continuation = continuations.peek(vat.id, id);
+        if (continuation == null || (mayWait && pacing.holdsBack(vat.id, continuation.object, id))) {
+            return;
+        }
+        continuations.take(vat.id, id);
+        if (vat.isSession) {
+            sessions.forget(vat.id, continuation);
+        } else {
             turns.resume(vat, continuation);
         }
     }
 
+    /** Lets a paced object take one of the turns that it is behind with, if its debt allows. */
+    private void catchUp(Vat vat, long object) {
+        Pacing.Pace pace = pacing.review(vat.id, object);
+        if (pace == null) {
+            return;
+        }
+        if (pace.calls.isEmpty() || pace.continuations.head() < pace.continuationsFirst) {
+            resume(vat, pacing.continuations.pop(object, pace.continuations), false);
+        } else if (!tellsFirst(vat, pacing.calls.get(object, pace.calls.head()))) {
+            deliver(vat, pacing.calls.pop(object, pace.calls));
+            pace.continuationsFirst = pace.continuations.tail();
+        }
+        vats.notice(vat.id, object);
+    }
+
     private void read(Vat vat, Mail mail) {
-        long noticesBefore = vat.notices.tail();
-        if (mail instanceof Mail.Delivery(Call call)) {
-            protocol.shortening.settleVia(vat.id, call);
-            if (vat.notices.tail() > noticesBefore) {
-                return;
-            }
+        if (mail instanceof Mail.Delivery(Call call) && tellsFirst(vat, call)) {
+            return;
         }
         long index = vat.inbox.head();
-        switch (vats.inboxes.pop(vat.id, vat.inbox)) {
-            case Mail.Delivery(Call call) -> deliver(vat, call);
+        switch (vats.takeMail(vat)) {
+            case Mail.Delivery(Call call) -> {
+                if (!pacing.holdsBack(vat.id, call)) {
+                    deliver(vat, call);
+                }
+            }
             case Mail.Told told -> protocol.adoption.tell(vat.id, told.promise(), told.ticket(), told.answer());
             case Mail.Unheld(long object) -> {
                 if (protocol.exports.isUnheld(object, index)) {
@@ -122,6 +173,13 @@ public final class Scheduler {
                 }
             }
         }
+    }
+
+    /** Settles the promises that a call has come through, and returns whether their waiters must now go first. */
+    private boolean tellsFirst(Vat vat, Call call) {
+        long noticesBefore = vat.notices.tail();
+        protocol.shortening.settleVia(vat.id, call);
+        return vat.notices.tail() > noticesBefore;
     }
 
     private void deliver(Vat vat, Call call) {
@@ -140,8 +198,7 @@ public final class Scheduler {
     }
 
     private void collect(Vat vat, long object) {
-        if (Objects.requireNonNull(protocol.exports.find(object)).hasRows()
-                && heap.removeRows(vat.id, object, STEP_ROWS)) {
+        if (Objects.requireNonNull(protocol.exports.find(object)).hasRows() && heap.removeRows(vat.id, object)) {
             protocol.exports.release(object, 0);
             return;
         }

@@ -35,6 +35,9 @@ final class Session {
     /** Where the search for what earlier incarnations kept has got to in the c-list, or none. */
     long sweepFrom = Names.NONE;
 
+    /** How many different names this incarnation holds. */
+    long keptNames;
+
     long openCalls;
 
     /** The open calls up to this one have been given to this incarnation. */
@@ -73,7 +76,7 @@ final class Session {
                 .number(openCalls)
                 .name(lastDelivered)
                 .number(deliveredCalls);
-        out.number(deliveredBytes).flag(wasConnected).number(alarmMillis);
+        out.number(deliveredBytes).flag(wasConnected).number(alarmMillis).number(keptNames);
     }
 
     static Session read(Decoder in) {
@@ -94,6 +97,7 @@ final class Session {
         session.deliveredBytes = in.number();
         session.wasConnected = in.flag();
         session.alarmMillis = in.number();
+        session.keptNames = in.number();
         return session;
     }
 }

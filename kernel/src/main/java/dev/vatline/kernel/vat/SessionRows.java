@@ -59,9 +59,9 @@ final class SessionRows {
         heap.put(session.id, session.id, expiry.message.bytes(), null);
     }
 
-    /** Removes up to {@code limit} rows, and returns whether there may be more. */
-    boolean remove(Session session, int limit) {
-        return heap.removeRows(session.id, session.id, limit);
+    /** Removes some of its rows, and returns whether there may be more. */
+    boolean remove(Session session) {
+        return heap.removeRows(session.id, session.id);
     }
 
     private static Value mentioning(long name) {

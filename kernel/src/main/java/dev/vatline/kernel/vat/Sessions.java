@@ -4,7 +4,6 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Call;
-import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.session.Event;
 import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.session.Principal;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
 final class Sessions {
-    private static final int STEP_ROWS = 64;
 
     private final Store store;
     private final Settings settings;
@@ -31,7 +29,7 @@ final class Sessions {
     private final Events events;
     private final OpenCalls openCalls;
     private final SessionRows rows;
-    private final CLists clists;
+
     private final Table<Session> sessions;
 
     /** The connection that each session is attached to. A new leader starts with none. */
@@ -44,8 +42,7 @@ final class Sessions {
             Alarms alarms,
             Events events,
             OpenCalls openCalls,
-            SessionRows rows,
-            CLists clists) {
+            SessionRows rows) {
         this.store = store;
         this.settings = settings;
         this.vats = vats;
@@ -53,7 +50,7 @@ final class Sessions {
         this.events = events;
         this.openCalls = openCalls;
         this.rows = rows;
-        this.clists = clists;
+
         sessions = store.table(Space.SESSIONS, Session::write, Session::read);
     }
 
@@ -149,16 +146,17 @@ final class Sessions {
         return events.hasRoom(peek(id));
     }
 
-    /** Acts on a notice: a promise that has settled, or an idempotency key whose time is up. */
-    void notice(long id, long settled, @Nullable Continuation expiry) {
+    /** Tells the client of a promise that has settled, if it still holds it. */
+    void tell(long id, long promise, Outcome outcome) {
         Session session = edit(id);
-        if (expiry != null) {
-            rows.forget(session, expiry);
+        if (events.kept(session, promise) > 0) {
+            events.give(session, outcome.references(), following -> new Event.Told(promise, outcome, following));
         }
-        if (settled != Names.NONE && events.kept(session, settled) > 0) {
-            Outcome outcome = Objects.requireNonNull(clists.use(id, settled).outcome());
-            events.give(session, outcome.references(), following -> new Event.Told(settled, outcome, following));
-        }
+    }
+
+    /** Forgets an idempotency key whose time is up. */
+    void forget(long id, Continuation expiry) {
+        rows.forget(edit(id), expiry);
     }
 
     void deliver(long id, Call call) {
@@ -177,7 +175,7 @@ final class Sessions {
         }
         if (session.openCalls > 0) {
             openCalls.abandon(session);
-        } else if (!rows.remove(session, STEP_ROWS)) {
+        } else if (!rows.remove(session)) {
             sessions.remove(id, 0);
         }
         return true;
@@ -189,6 +187,7 @@ final class Sessions {
         session.sweepFrom = session.epoch++ == 0 ? Names.NONE : 1;
         session.hasIncarnation = false;
         session.savedRequest = 0;
+        session.keptNames = 0;
         session.lastDelivered = Names.NONE;
         session.deliveredCalls = 0;
         session.deliveredBytes = 0;
@@ -207,7 +206,7 @@ final class Sessions {
         session.wasConnected = isConnected;
         session.alarmMillis =
                 store.timeMillis() + (session.isLasting ? settings.lastingSessionMillis() : settings.sessionMillis());
-        alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id));
+        alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id, 0));
     }
 
     private static byte[] nameKey(Principal principal, FromClient.Attach attach) {

@@ -2,6 +2,7 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Protocol;
@@ -27,16 +28,25 @@ final class Turns {
     private final Heap heap;
     private final Effects effects;
     private final Failures failures;
+    private final Pacing pacing;
     private final CLists clists;
     private final Replies replies;
     private final Sending sending;
 
-    Turns(Store store, Programs programs, Heap heap, Effects effects, Failures failures, Protocol protocol) {
+    Turns(
+            Store store,
+            Programs programs,
+            Heap heap,
+            Effects effects,
+            Failures failures,
+            Pacing pacing,
+            Protocol protocol) {
         this.store = store;
         this.programs = programs;
         this.heap = heap;
         this.effects = effects;
         this.failures = failures;
+        this.pacing = pacing;
         this.clists = protocol.clists;
         this.replies = protocol.replies;
         this.sending = protocol.sending;
@@ -46,7 +56,7 @@ final class Turns {
     void deliver(Vat vat, Call call) {
         Value message = call.steps().first().value();
         byte[] grant = Names.isHost(call.target()) ? call.context().grant() : null;
-        Actor actor = new Actor(vat.id, call.target(), call.context().trace(), null);
+        Actor actor = Actor.ofTurn(vat.id, call.target(), call.context().trace());
         Turn turn = new View(vat, actor, message, false, grant).run();
         boolean isLast = call.steps().rest() == null;
         if (turn.outcome() instanceof Outcome.Failure failure
@@ -58,12 +68,17 @@ final class Turns {
         } else if (!effects.apply(actor, turn.acts(), turn.outcome(), isLast ? call.reply() : null)) {
             sending.answer(vat.id, call, turn.outcome());
         }
+        if (isLast) {
+            replies.credit(call.context());
+        }
+        pacing.charge(actor);
     }
 
     void resume(Vat vat, Continuation continuation) {
-        Actor actor = new Actor(vat.id, continuation.object, continuation.trace, null);
+        Actor actor = Actor.ofTurn(vat.id, continuation.object, continuation.trace);
         Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
         effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
+        pacing.charge(actor);
         if (turn.outcome() instanceof Outcome.Failure failure) {
             failures.record(vat, toRetry(actor, continuation.message, continuation.isCall), failure);
         }

@@ -61,6 +61,12 @@ final class Uses {
             case Act.Save save -> escape(save.state().references());
             case Act.Put put ->
                 escape(Objects.requireNonNullElse(put.row(), Value.EMPTY).references());
+            case Act.AwaitRoom await -> escape(await.reference());
+            case Act.AwaitCut await -> {
+                escape(await.reference());
+                escape(await.message().references());
+            }
+            case Act.Renew(long name) -> escape(name);
             case Act.Keep(long name) -> escape(name);
             case Act.Answer answer -> escape(answer.outcome().references());
             case Act.MakeObject _,

@@ -16,6 +16,9 @@ final class Vat {
     /** The notices before this index go before the next mail. Later ones wait for it, so they cannot starve it. */
     long noticesFirst;
 
+    /** The size of the answers in its inbox. */
+    long answerBytes;
+
     boolean isScheduled;
     boolean isEnding;
 
@@ -30,7 +33,7 @@ final class Vat {
         out.name(id).text(name).text(program).flag(isSession);
         inbox.write(out);
         notices.write(out);
-        out.number(noticesFirst).flag(isScheduled).flag(isEnding);
+        out.number(noticesFirst).number(answerBytes).flag(isScheduled).flag(isEnding);
     }
 
     static Vat read(Decoder in) {
@@ -38,6 +41,7 @@ final class Vat {
         vat.inbox = Span.read(in);
         vat.notices = Span.read(in);
         vat.noticesFirst = in.number();
+        vat.answerBytes = in.number();
         vat.isScheduled = in.flag();
         vat.isEnding = in.flag();
         return vat;

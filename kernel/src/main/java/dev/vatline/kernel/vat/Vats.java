@@ -15,7 +15,7 @@ import java.util.Objects;
 final class Vats implements Mailboxes {
     final Queues<Mail> inboxes;
 
-    /** Each notice is a promise that has settled, or a continuation that is ready. */
+    /** Each notice is a promise that has settled, a continuation that is ready, or a paced object to look at. */
     final Queues<Long> notices;
 
     private final Agenda agenda;
@@ -52,6 +52,16 @@ final class Vats implements Mailboxes {
         }
     }
 
+    Mail takeMail(Vat vat) {
+        Mail mail = inboxes.pop(vat.id, vat.inbox);
+        vat.answerBytes -= answerBytes(mail);
+        return mail;
+    }
+
+    private static long answerBytes(Mail mail) {
+        return mail instanceof Mail.Told told ? told.answer().sizeBytes() : 0;
+    }
+
     void wake(Vat vat) {
         if (!vat.isScheduled) {
             vat.isScheduled = true;
@@ -59,7 +69,8 @@ final class Vats implements Mailboxes {
         }
     }
 
-    void notice(long id, long name) {
+    @Override
+    public void notice(long id, long name) {
         if (isOpen(id)) {
             Vat vat = edit(id);
             notices.push(id, vat.notices, name);
@@ -77,12 +88,14 @@ final class Vats implements Mailboxes {
     public long post(long id, Mail mail) {
         Vat vat = edit(id);
         inboxes.push(id, vat.inbox, mail);
+        vat.answerBytes += answerBytes(mail);
         wake(vat);
         return vat.inbox.tail() - 1;
     }
 
     @Override
-    public void noteSettled(long id, long promise) {
-        notice(id, promise);
+    public String nameOf(long id) {
+        Vat vat = vats.peek(id, 0);
+        return vat == null ? "" : vat.name;
     }
 }

@@ -1,0 +1,11 @@
+package dev.vatline.kernel;
+
+/**
+ * What one connection has sent and has not heard to be delivered. Below the soft limit it is a rough estimate.
+ *
+ * @param source the name of a vat, or of a client's session
+ * @param kernel where it sent to, or {@link #ALL_KERNELS} for a client
+ */
+public record Backlog(String source, int kernel, long undeliveredBytes, boolean isPaced, boolean isCut) {
+    public static final int ALL_KERNELS = -1;
+}

@@ -1,0 +1,244 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.Backlog;
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Roster;
+import dev.vatline.kernel.store.Rosters;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts each connection's bytes from the send until they are delivered, and from that count slows or cuts its source.
+ * Nothing here waits for credit that only another vat can give, so no ring of floods can deadlock.
+ *
+ * <p>Hearing of every delivery would cost a packet for each call. So small calls are sampled: one is charged a whole
+ * quantum, with a chance in proportion to its size. A quiet connection has no row and causes almost no frames.
+ */
+public final class Connections {
+    /** The count's standard error at the soft limit is one part in the square root of this. */
+    private static final int QUANTA_IN_SOFT_LIMIT = 4096;
+
+    /** What a call costs to hold, beside its messages. */
+    private static final int CALL_BYTES = 128;
+
+    /** From the soft limit to twice that, the pace halves this many times, down to the slowest. */
+    private static final int HALVINGS = 12;
+
+    private static final int REVIEW_MILLIS = 250;
+    private static final int STEP_WAITERS = 64;
+
+    private static final class Connection {
+        long undeliveredBytes;
+        boolean isCut;
+
+        /** When it is next looked at, or zero. */
+        long reviewMillis;
+
+        /** Promises that resolve when it has room. */
+        Roster<Long> wantingRoom = new Roster<>();
+
+        /** Continuations that run when it is cut. */
+        Roster<Long> fearingCut = new Roster<>();
+
+        void write(Encoder out) {
+            out.number(undeliveredBytes).flag(isCut).number(reviewMillis);
+            wantingRoom.write(out, (name, to) -> to.name(name));
+            fearingCut.write(out, (name, to) -> to.name(name));
+        }
+
+        static Connection read(Decoder in) {
+            Connection connection = new Connection();
+            connection.undeliveredBytes = in.number();
+            connection.isCut = in.flag();
+            connection.reviewMillis = in.number();
+            connection.wantingRoom = Roster.read(in, Decoder::name);
+            connection.fearingCut = Roster.read(in, Decoder::name);
+            return connection;
+        }
+    }
+
+    private final Store store;
+    private final Caps caps;
+    private final Alarms alarms;
+    private final Links links;
+    private final Places places;
+    private final Mailboxes mailboxes;
+    private final Table<Connection> connections;
+    private final Rosters<Long> waiters;
+
+    Connections(Store store, Caps caps, Alarms alarms, Links links, Places places, Mailboxes mailboxes) {
+        this.store = store;
+        this.caps = caps;
+        this.alarms = alarms;
+        this.links = links;
+        this.places = places;
+        this.mailboxes = mailboxes;
+        connections = store.table(Space.CONNECTIONS, Connection::write, Connection::read);
+        waiters = new Rosters<>(
+                store, Space.CONNECTION_WAITERS, name -> name, (name, out) -> out.name(name), Decoder::name);
+    }
+
+    /** Why a connection takes no more sends, or null if it does. */
+    public Outcome.@Nullable Failure refusal(long vat, int connection) {
+        Connection row = connections.peek(vat, connection);
+        boolean isLinkFull = connection != Charge.SESSION && links.backlogBytes(connection) > caps.linkBytes();
+        if (!isLinkFull && (row == null || (!row.isCut && row.undeliveredBytes <= caps.hardBytes()))) {
+            return null;
+        }
+        if (row == null || !row.isCut) {
+            row = connections.editOrAdd(vat, connection, Connection::new);
+            row.isCut = true;
+            review(vat, connection, row);
+        }
+        String source = connection == Charge.SESSION
+                ? "this client's session"
+                : "the connection from vat \"" + mailboxes.nameOf(vat) + "\" to kernel " + connection;
+        return Errors.connectionCut(
+                source,
+                isLinkFull ? "its link's backlog" : "its undelivered messages",
+                (isLinkFull ? caps.linkBytes() : caps.hardBytes()) + " bytes");
+    }
+
+    /** Counts a send. Returns the charge that its call must carry, if it is one of the sampled. */
+    @Nullable
+    Charge charge(Actor actor, int kernel, long messageBytes) {
+        int connection = actor.connection(kernel);
+        long bytes = CALL_BYTES + messageBytes;
+        if (undeliveredBytes(actor.vat(), connection) > caps.softBytes()) {
+            actor.debt().connection = connection;
+            actor.debt().bytes += bytes;
+            actor.debt().paidUntilMillis = store.timeMillis();
+        }
+        long quantum = Math.max(1, caps.softBytes() / QUANTA_IN_SOFT_LIMIT);
+        if (bytes < quantum
+                && new SplittableRandom(Position.of(kernel, links.sent(kernel))).nextLong(quantum) >= bytes) {
+            return null;
+        }
+        Charge charge = new Charge(actor.vat(), connection, Math.max(bytes, quantum));
+        connections.editOrAdd(actor.vat(), connection, Connection::new).undeliveredBytes += charge.bytes();
+        return charge;
+    }
+
+    void credit(Charge charge) {
+        Connection row = connections.edit(charge.vat(), charge.connection());
+        if (row != null) {
+            row.undeliveredBytes -= charge.bytes();
+            review(charge.vat(), charge.connection(), row);
+        }
+    }
+
+    /** Pays a debt off for the time that has passed, and returns how long to wait before trying again, or zero. */
+    public long payOff(long vat, Debt debt) {
+        double crowding = (double) undeliveredBytes(vat, debt.connection) / (double) caps.softBytes();
+        double bytesPerMilli =
+                (double) caps.slowestBytesPerSecond() / 1000 * StrictMath.pow(2, HALVINGS * Math.max(0, 2 - crowding));
+        long paid = crowding <= 1
+                ? debt.bytes
+                : (long) (bytesPerMilli * (double) (store.timeMillis() - debt.paidUntilMillis));
+        if (paid > 0) {
+            debt.bytes = Math.max(0, debt.bytes - paid);
+            debt.paidUntilMillis = store.timeMillis();
+        }
+        return Math.min(REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
+    }
+
+    /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */
+    void awaitRoom(long vat, int connection, long promise) {
+        Connection row = connections.editOrAdd(vat, connection, Connection::new);
+        waiters.add(row.wantingRoom, promise);
+        review(vat, connection, row);
+    }
+
+    /** Gives a vat a notice for a continuation when a connection is cut. */
+    public void awaitCut(long vat, int connection, long continuation) {
+        Connection row = connections.editOrAdd(vat, connection, Connection::new);
+        waiters.add(row.fearingCut, continuation);
+        review(vat, connection, row);
+    }
+
+    public void cancelAwaitCut(long vat, int connection, long continuation) {
+        Connection row = connections.edit(vat, connection);
+        if (row != null && waiters.remove(row.fearingCut, continuation) != null) {
+            review(vat, connection, row);
+        }
+    }
+
+    public void ring(Alarms.Alarm alarm) {
+        int connection = (int) alarm.detail();
+        Connection row = Objects.requireNonNull(connections.edit(alarm.vat(), connection));
+        row.reviewMillis = 0;
+        review(alarm.vat(), connection, row);
+    }
+
+    /** The connections that have the most undelivered, among the first {@code examined}. */
+    public List<Backlog> backlogs(int examined, int limit) {
+        List<Backlog> backlogs = new ArrayList<>();
+        for (Key key : connections.keys(new Key(0, 0), new Key(Long.MAX_VALUE, 0), examined)) {
+            Connection row = Objects.requireNonNull(connections.peek(key.major(), key.minor()));
+            int kernel = key.minor() == Charge.SESSION ? Backlog.ALL_KERNELS : (int) key.minor();
+            backlogs.add(new Backlog(
+                    mailboxes.nameOf(key.major()),
+                    kernel,
+                    row.undeliveredBytes,
+                    row.undeliveredBytes > caps.softBytes(),
+                    row.isCut));
+        }
+        return backlogs.stream()
+                .sorted(Comparator.comparingLong(Backlog::undeliveredBytes).reversed())
+                .limit(limit)
+                .toList();
+    }
+
+    private long undeliveredBytes(long vat, int connection) {
+        Connection row = connections.peek(vat, connection);
+        return row == null ? 0 : row.undeliveredBytes;
+    }
+
+    /** Tells whoever waits for a connection's present state, and removes its row if that has nothing left to say. */
+    private void review(long vat, int connection, Connection row) {
+        boolean isLinkClear = connection == Charge.SESSION || links.backlogBytes(connection) <= caps.linkBytes() / 2;
+        boolean hasRoom = isLinkClear && row.undeliveredBytes <= caps.softBytes() / 2;
+        for (int i = 0; i < STEP_WAITERS && row.isCut && !row.fearingCut.isEmpty(); i++) {
+            mailboxes.notice(vat, Objects.requireNonNull(waiters.pop(row.fearingCut)));
+        }
+        boolean hasMoreToTell = row.isCut && !row.fearingCut.isEmpty();
+        row.isCut &= !hasRoom || hasMoreToTell;
+        for (int i = 0; i < STEP_WAITERS && hasRoom && !row.isCut && !row.wantingRoom.isEmpty(); i++) {
+            places.resolve(
+                    Objects.requireNonNull(waiters.pop(row.wantingRoom)),
+                    new Answer(Outcome.Data.NOTHING, List.of(), Via.NONE),
+                    false);
+        }
+        boolean waits = row.isCut || !row.wantingRoom.isEmpty();
+        // A credit comes when the count falls, but nothing comes when the link clears.
+        boolean needsAlarm = waits && (hasRoom || hasMoreToTell || !isLinkClear);
+        if (needsAlarm && row.reviewMillis == 0) {
+            row.reviewMillis = store.timeMillis() + (isLinkClear ? 1 : REVIEW_MILLIS);
+            alarms.set(
+                    row.reviewMillis,
+                    new Alarms.Alarm(Alarms.Kind.CONNECTION, vat, store.fresh(Names.Kind.RECORD), connection));
+        }
+        if (!waits && row.reviewMillis == 0 && row.undeliveredBytes <= 0 && row.fearingCut.isEmpty()) {
+            connections.remove(vat, connection);
+        }
+    }
+}

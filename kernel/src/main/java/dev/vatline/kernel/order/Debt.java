@@ -1,0 +1,42 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+
+/** Bytes that a source has sent on a crowded connection, and must now wait for. {@link Connections} pays them off. */
+public final class Debt {
+    int connection;
+    long bytes;
+    long paidUntilMillis;
+
+    public boolean isPaid() {
+        return bytes <= 0;
+    }
+
+    /** Adds what a later turn owes. */
+    public void add(Debt later) {
+        if (!later.isPaid()) {
+            paidUntilMillis = isPaid() ? later.paidUntilMillis : paidUntilMillis;
+            connection = later.connection;
+            bytes += later.bytes;
+        }
+    }
+
+    /** Starts to pay where an earlier debt ended, and takes over what was left of it. */
+    public void follow(Debt earlier) {
+        bytes += earlier.bytes;
+        paidUntilMillis = Math.max(paidUntilMillis, earlier.paidUntilMillis);
+    }
+
+    public void write(Encoder out) {
+        out.number(connection).number(bytes).number(paidUntilMillis);
+    }
+
+    public static Debt read(Decoder in) {
+        Debt debt = new Debt();
+        debt.connection = in.count();
+        debt.bytes = in.number();
+        debt.paidUntilMillis = in.number();
+        return debt;
+    }
+}

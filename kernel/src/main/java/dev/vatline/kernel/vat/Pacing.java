@@ -1,0 +1,143 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.order.Actor;
+import dev.vatline.kernel.order.Debt;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Queues;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Span;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Errors;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Slows the objects that send on crowded connections. Such an object's calls and continuations wait in queues of its
+ * own until its debt is paid, and the rest of its vat goes on.
+ */
+final class Pacing {
+
+    /** An object that is in debt, or has work left from when it was. It always has one alarm or one notice to come. */
+    static final class Pace {
+        Debt debt = new Debt();
+        Span calls = new Span();
+        Span continuations = new Span();
+
+        /** The continuations before this index go before the next call. */
+        long continuationsFirst;
+
+        long alarmMillis;
+
+        void write(Encoder out) {
+            debt.write(out);
+            calls.write(out);
+            continuations.write(out);
+            out.number(continuationsFirst).number(alarmMillis);
+        }
+
+        static Pace read(Decoder in) {
+            Pace pace = new Pace();
+            pace.debt = Debt.read(in);
+            pace.calls = Span.read(in);
+            pace.continuations = Span.read(in);
+            pace.continuationsFirst = in.number();
+            pace.alarmMillis = in.number();
+            return pace;
+        }
+    }
+
+    final Queues<Call> calls;
+    final Queues<Long> continuations;
+
+    private final Store store;
+    private final Vats vats;
+    private final Alarms alarms;
+    private final Protocol protocol;
+    private final Table<Pace> paces;
+
+    Pacing(Store store, Vats vats, Alarms alarms, Protocol protocol) {
+        this.store = store;
+        this.vats = vats;
+        this.alarms = alarms;
+        this.protocol = protocol;
+        paces = store.table(Space.PACES, Pace::write, Pace::read);
+        calls = new Queues<>(store.table(Space.PACED_CALLS, Call::writeFields, Call::readFields));
+        continuations = new Queues<>(store.table(Space.PACED_CONTINUATIONS, (id, out) -> out.name(id), Decoder::name));
+    }
+
+    /** Notes what a turn owes. */
+    void charge(Actor actor) {
+        if (actor.debt().isPaid()) {
+            return;
+        }
+        Pace pace = paces.edit(actor.vat(), actor.object());
+        if (pace == null) {
+            pace = paces.add(actor.vat(), actor.object(), new Pace());
+            protocol.exports.hold(actor.object(), 1);
+            vats.notice(actor.vat(), actor.object());
+        }
+        pace.debt.add(actor.debt());
+    }
+
+    /** Keeps a call if its object is being paced, and returns whether it did. */
+    boolean holdsBack(long vat, Call call) {
+        Pace pace = paces.edit(vat, call.target());
+        if (pace != null) {
+            pace.continuationsFirst = pace.calls.isEmpty() ? pace.continuations.tail() : pace.continuationsFirst;
+            calls.push(call.target(), pace.calls, call);
+        }
+        return pace != null;
+    }
+
+    boolean holdsBack(long vat, long object, long continuation) {
+        Pace pace = paces.edit(vat, object);
+        if (pace != null) {
+            continuations.push(object, pace.continuations, continuation);
+        }
+        return pace != null;
+    }
+
+    /** Acts on an object's notice. Returns its pace if it can take one turn now, and then another notice follows. */
+    @Nullable
+    Pace review(long vat, long object) {
+        Pace pace = Objects.requireNonNull(paces.edit(vat, object));
+        long waitMillis = protocol.connections.payOff(vat, pace.debt);
+        if (waitMillis == 0 && !(pace.calls.isEmpty() && pace.continuations.isEmpty())) {
+            return pace;
+        }
+        if (pace.debt.isPaid()) {
+            remove(vat, object, pace);
+        } else {
+            pace.alarmMillis = store.timeMillis() + Math.max(1, waitMillis);
+            alarms.set(pace.alarmMillis, new Alarms.Alarm(Alarms.Kind.NOTICE, vat, object, 0));
+        }
+        return null;
+    }
+
+    /** Removes one thing that waits in an ended vat, and returns false if there was none. */
+    boolean dismantle(long vat) {
+        long[] objects = paces.minors(vat, 0, 1);
+        for (long object : objects) {
+            Pace pace = Objects.requireNonNull(paces.edit(vat, object));
+            if (!pace.calls.isEmpty()) {
+                protocol.replies.reject(calls.pop(object, pace.calls), Errors.vatEnded());
+            } else if (!pace.continuations.isEmpty()) {
+                continuations.pop(object, pace.continuations);
+            } else {
+                remove(vat, object, pace);
+            }
+        }
+        return objects.length > 0;
+    }
+
+    private void remove(long vat, long object, Pace pace) {
+        paces.remove(vat, object);
+        alarms.cancel(pace.alarmMillis, object);
+        protocol.exports.release(object, 1);
+    }
+}
