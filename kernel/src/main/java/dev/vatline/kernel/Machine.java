@@ -29,6 +29,8 @@ final class Machine implements Kernel {
     private final Protocol protocol;
     private boolean hasStarted;
     private long steadyMillis;
+    private long aheadSinceMillis;
+    private long aheadFromMillis;
 
     /** When the changes that nothing waits for are committed all the same. */
     private long lazySealMillis = NEVER;
@@ -46,7 +48,13 @@ final class Machine implements Kernel {
     public void setTime(long wallMillis, long steadyMillis) {
         noteLazyChanges();
         this.steadyMillis = steadyMillis;
-        store.advanceTime(wallMillis);
+        // When the wall clock is behind the kernel's time, that runs at half speed: timers still fire, and the two
+        // meet.
+        if (!hasStarted || wallMillis >= store.timeMillis()) {
+            aheadSinceMillis = steadyMillis;
+            aheadFromMillis = Math.max(wallMillis, store.timeMillis());
+        }
+        store.advanceTime(aheadFromMillis + (steadyMillis - aheadSinceMillis) / 2);
         protocol.links.setTime(steadyMillis);
         if (!hasStarted) {
             hasStarted = true;

@@ -81,8 +81,8 @@ public final class Store {
         return timeMillis;
     }
 
-    public void advanceTime(long wallMillis) {
-        timeMillis = Math.max(timeMillis, wallMillis);
+    public void advanceTime(long toMillis) {
+        timeMillis = Math.max(timeMillis, toMillis);
     }
 
     /** How many rows a table has. */
