@@ -32,6 +32,7 @@ final class ClientProcess extends ActingVoice {
     private final Map<Ref, Result> outcomes = new HashMap<>();
     private final List<Event.Deliver> arriving = new ArrayList<>();
     private Ref published;
+    private long firstSerial = Long.MAX_VALUE;
     private int following;
     private long alarmMillis = Long.MAX_VALUE;
     private boolean dying;
@@ -113,7 +114,7 @@ final class ClientProcess extends ActingVoice {
     private void handle(Event event) {
         following = Math.max(0, following - 1);
         switch (event) {
-            case Event.Lease _ -> {}
+            case Event.Lease lease -> firstSerial = Math.min(firstSerial, lease.firstSerial());
             case Event.Published(String _, long object) -> published = Wording.ref(object);
             case Event.Told told -> {
                 outcomes.put(Wording.ref(told.promise()), Wording.result(told.outcome()));
@@ -124,7 +125,7 @@ final class ClientProcess extends ActingVoice {
                 expect(call.message().references(), call.following());
             }
             case Event.Collected(long object) -> {
-                if (!dying && !troupe.remove(Wording.ref(object))) {
+                if (!dying && !isPredecessors(object) && !troupe.remove(Wording.ref(object))) {
                     throw new AssertionError(vat + " has no " + Names.show(object) + " to collect");
                 }
             }
@@ -147,13 +148,20 @@ final class ClientProcess extends ActingVoice {
             wakeAll();
             while (!arriving.isEmpty()) {
                 Event.Deliver call = arriving.removeFirst();
-                Result result = troupe.deliver(Wording.ref(call.object()), Wording.data(call.message()));
+                Result result = isPredecessors(call.object())
+                        ? new Result.Failure(Result.Certainty.UNKNOWN, "its process has ended")
+                        : troupe.deliver(Wording.ref(call.object()), Wording.data(call.message()));
                 acts.add(new Act.Answer(call.call(), Wording.outcome(result)));
                 endTurn();
                 wakeAll();
             }
             endTurn();
         }
+    }
+
+    /** Whether an object went with an earlier process. */
+    private boolean isPredecessors(long object) {
+        return Names.serial(object) < firstSerial && !Wording.ref(object).equals(published);
     }
 
     private void wakeAll() {
@@ -167,7 +175,7 @@ final class ClientProcess extends ActingVoice {
     private void glimpse() {
         for (Event.Deliver call : arriving) {
             Ref object = Wording.ref(call.object());
-            if (!pinned.contains(object)) {
+            if (!object.equals(published) && !pinned.contains(object) && !isPredecessors(call.object())) {
                 journal.add(vat + "-dying", timeMillis(), Actor.glimpse(object, Wording.data(call.message())));
             }
         }

@@ -6,7 +6,8 @@ import java.util.function.BooleanSupplier;
 
 /** Simulated time, and what is due in it. */
 public final class Clock {
-    private static final int MOST_EVENTS = 2_000_000;
+    private static final int MOST_EVENTS = 300_000;
+    private static final long REST_MILLIS = 600_000;
 
     private record Due(long millis, long order, Runnable action) {}
 
@@ -39,7 +40,7 @@ public final class Clock {
 
     public void runUntil(String what, BooleanSupplier done) {
         while (!done.getAsBoolean()) {
-            if (queue.isEmpty()) {
+            if (isAtRest()) {
                 throw new AssertionError("everything came to rest before " + what);
             }
             runOne();
@@ -54,8 +55,13 @@ public final class Clock {
         }
     }
 
+    /** Runs until nothing is due for a long time. A session that is connected is still looked at now and then. */
     public void runToRest() {
-        runUntil("rest", queue::isEmpty);
+        runUntil("rest", this::isAtRest);
+    }
+
+    private boolean isAtRest() {
+        return queue.isEmpty() || queue.element().millis > steadyMillis + REST_MILLIS;
     }
 
     private void runOne() {

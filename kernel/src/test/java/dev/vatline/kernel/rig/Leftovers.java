@@ -1,34 +1,77 @@
 package dev.vatline.kernel.rig;
 
-/** What may remain in the kernels when programs have let go. */
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Recount;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.Names;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** What may be in the kernels when they are quiet, and what may remain when programs have let go. */
 public final class Leftovers {
+    /** These have at most one row for each kernel or link. */
+    private static final Set<Space> LASTING =
+            EnumSet.of(Space.HEADER, Space.LINKS, Space.ARRIVALS, Space.ENTRY_COUNTS, Space.VATS);
+
     private Leftovers() {}
 
     public static void recount(Rig rig) {
         rig.machines.forEach(Machine::checkAnomalies);
+        Map<Integer, Rows> rows = new HashMap<>();
+        rig.machines.forEach(machine -> rows.put(machine.id, machine.rows));
+        List<String> problems = Recount.check(rows);
+        if (!problems.isEmpty()) {
+            throw new AssertionError("the recount differs: " + String.join("\n", problems));
+        }
     }
 
+    /** Vats are still there, but of all their objects only those that the hosts name, and no promise. */
     static void demandOnlyRoots(Rig rig, int roots) {
         recount(rig);
-        demand(
-                rig,
-                rig.total(census -> census.promiseEntries()
-                                + census.settledPromises()
-                                + census.continuations()
-                                + census.unacknowledgedFrames())
-                        == 0,
-                "promises");
+        demand(rig, "promise entries", rig.total(Census::promiseEntries), 0);
+        demand(rig, "settled promises", rig.total(Census::settledPromises), 0);
+        demand(rig, "continuations", rig.total(Census::continuations), 0);
+        demand(rig, "unacknowledged frames", rig.total(Census::unacknowledgedFrames), 0);
+        demand(rig, "objects", rig.total(Census::objects), roots);
     }
 
     public static void demandNone(Rig rig) {
         recount(rig);
+        Census empty = new Rig(0, 1, Set.of(), rig.settings, _ -> _ -> null)
+                .machines
+                .getFirst()
+                .kernel()
+                .census();
+        for (Machine machine : rig.machines) {
+            List<String> left = rowsOf(machine);
+            if (!left.isEmpty() || !machine.kernel().census().equals(empty)) {
+                throw new AssertionError("rows are left at the end\n" + left + "\n"
+                        + machine.kernel().census());
+            }
+        }
     }
 
-    private static void demand(Rig rig, boolean holds, String what) {
-        if (!holds) {
-            throw new AssertionError(what + " are left at rest:\n"
+    private static List<String> rowsOf(Machine machine) {
+        List<String> rows = new ArrayList<>();
+        for (Space space : EnumSet.complementOf(EnumSet.copyOf(LASTING))) {
+            space.forEach(
+                    machine.rows,
+                    (key, _) -> rows.add(space + " " + Names.show(key.major())
+                            + (key.minor() == 0 ? "" : " " + Names.show(key.minor()))));
+        }
+        return rows;
+    }
+
+    private static void demand(Rig rig, String what, long found, long expected) {
+        if (found != expected) {
+            throw new AssertionError(found + " " + what + " are left at rest, not " + expected
                     + rig.machines.stream()
-                            .map(machine -> machine.kernel().census())
+                            .map(machine -> "\nkernel " + machine.id + ": " + rowsOf(machine))
                             .toList());
         }
     }

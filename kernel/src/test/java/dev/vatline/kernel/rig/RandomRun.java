@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Random programs on bare kernels in bad weather, and then the oracle's verdict. */
 public final class RandomRun {
@@ -59,7 +60,13 @@ public final class RandomRun {
         } catch (RuntimeException | AssertionError | StackOverflowError error) {
             StringWriter trace = new StringWriter();
             error.printStackTrace(new PrintWriter(trace));
-            run.failure = String.join("\n", trace.toString().lines().limit(14).toList());
+            run.failure = String.join(
+                    "\n",
+                    trace.toString()
+                            .lines()
+                            .filter(line -> !line.contains("kernel.rig.") && !line.contains("java.base/"))
+                            .limit(20)
+                            .toList());
         }
         return run;
     }
@@ -78,9 +85,9 @@ public final class RandomRun {
     }
 
     /** The smallest run like this one that fails in the same way. */
-    public RandomRun shrunk() {
+    public RandomRun shrunk(Function<Plan, RandomRun> runner) {
         return of(Shrinker.shrink(
-                plan, Plan::smaller, smaller -> of(smaller).symptom().equals(symptom())));
+                plan, Plan::smaller, smaller -> runner.apply(smaller).symptom().equals(symptom())));
     }
 
     /** The failure without its names and numbers. */
@@ -109,10 +116,10 @@ public final class RandomRun {
         } while (dealWithFailures());
         judge();
         director.forgetAnswers();
-        rig.clock.runToRest();
+        rig.clock.runFor(2 * HOUR_MILLIS);
         Leftovers.demandOnlyRoots(rig, plan.vats() + plan.clients());
         director.clearUp();
-        rig.clock.runToRest();
+        rig.clock.runFor(5 * HOUR_MILLIS);
         Leftovers.demandNone(rig);
         judge();
     }

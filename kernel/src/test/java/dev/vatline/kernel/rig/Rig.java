@@ -20,12 +20,14 @@ public final class Rig {
     public final List<Machine> machines = new ArrayList<>();
     public final Network network;
     final SplittableRandom dice;
+    final Settings settings;
     private final Set<Weather> weather;
     private boolean calm;
     private long faults;
 
     public Rig(long seed, int kernels, Set<Weather> weather, Settings settings, Cast cast) {
         this.weather = weather;
+        this.settings = settings;
         dice = new SplittableRandom(seed);
         network = new Network(this, kernels);
         for (int id = 0; id < kernels; id++) {

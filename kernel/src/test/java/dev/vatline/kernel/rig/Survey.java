@@ -1,9 +1,12 @@
 package dev.vatline.kernel.rig;
 
 import dev.vatline.oracle.Story;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Timer;
+import java.util.TimerTask;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -13,6 +16,8 @@ import java.util.stream.LongStream;
  * <p>{@code Survey FIRST COUNT [fine] [story]}: with {@code fine} in fine weather, with {@code story} the whole history.
  */
 public final class Survey {
+    private static final Timer WATCHDOG = new Timer(true);
+
     private Survey() {}
 
     public static void main(String[] arguments) {
@@ -22,18 +27,20 @@ public final class Survey {
         Map<String, List<Plan>> failures = LongStream.range(first, first + count)
                 .parallel()
                 .mapToObj(seed -> options.contains("fine") ? Plan.of(seed).inFineWeather() : Plan.of(seed))
-                .map(plan -> Map.entry(RandomRun.of(plan).symptom(), plan))
+                .map(plan -> Map.entry(watched(plan).symptom(), plan))
                 .filter(entry -> !entry.getKey().isEmpty())
                 .collect(Collectors.groupingBy(
                         Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+        failures.forEach((symptom, plans) -> System.out.println(
+                plans.size() + " like seed " + plans.getFirst().seed() + ": " + symptom));
         failures.values().stream()
                 .sorted(Comparator.comparingInt(plans -> -plans.size()))
                 .limit(6)
                 .forEach(plans -> {
                     RandomRun smallest = plans.stream()
-                            .limit(8)
+                            .limit(4)
                             .parallel()
-                            .map(plan -> RandomRun.of(plan).shrunk())
+                            .map(plan -> RandomRun.of(plan).shrunk(Survey::watched))
                             .min(Comparator.comparingInt(run -> run.history().size()))
                             .orElseThrow();
                     System.out.printf(
@@ -46,5 +53,22 @@ public final class Survey {
         System.out.printf(
                 "%d of %d seeds fail%n",
                 failures.values().stream().mapToInt(List::size).sum(), count);
+    }
+
+    /** A kernel that spins never returns to the simulated clock, so only a real one can notice. */
+    private static RandomRun watched(Plan plan) {
+        Thread runner = Thread.currentThread();
+        TimerTask alarm = new TimerTask() {
+            @Override
+            public void run() {
+                System.out.println("== a kernel spins in " + plan);
+                Arrays.stream(runner.getStackTrace()).limit(16).forEach(System.out::println);
+                Runtime.getRuntime().halt(1);
+            }
+        };
+        WATCHDOG.schedule(alarm, 4000);
+        RandomRun run = RandomRun.of(plan);
+        alarm.cancel();
+        return run;
     }
 }
