@@ -65,7 +65,10 @@ public final class Forwarding {
 
     void watch(Frame.Watch watch, Place place) {
         place.count += watch.holds() ? 1 : 0;
-        if (place.isResolved() && (place.held.isEmpty() || watch.watcher().isProbe())) {
+        // A place whose value leads back to it watches itself. Until that watch is answered, each answer starts another
+        // watch, so new watches must not be served ahead of it.
+        boolean isDrained = place.held.isEmpty() && place.watchers.isEmpty();
+        if (place.isResolved() && (isDrained || watch.watcher().isProbe())) {
             forward(watch.target(), place, watch.watcher());
         } else if (!watch.watcher().isProbe()) {
             places.watchers.add(place.watchers, watch.watcher());
