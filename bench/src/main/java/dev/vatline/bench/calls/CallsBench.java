@@ -69,7 +69,10 @@ public final class CallsBench {
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client = Client.connect(cluster.clientOptions("eu").onKernel(0))) {
-            Figures figures = new CallsBench(settings, client, progress).measure(() -> Nodes.cpuNanos(cluster));
+            Figures figures = Nodes.whileAlive(
+                    cluster,
+                    client,
+                    () -> new CallsBench(settings, client, progress).measure(() -> Nodes.cpuNanos(cluster)));
             Nodes.checkAtRest(cluster, figures);
             return figures;
         }

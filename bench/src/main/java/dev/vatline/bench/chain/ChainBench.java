@@ -88,8 +88,9 @@ public final class ChainBench {
                 Client client =
                         Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
             List<Usage> usage = new ArrayList<>();
-            Figures figures = new Generator(client, settings, new Share("local", 0, 1), progress)
-                    .run(_ -> usage.add(new Usage(System.nanoTime(), Nodes.cpuNanos(cluster))));
+            Generator generator = new Generator(client, settings, new Share("local", 0, 1), progress);
+            Consumer<Boolean> read = _ -> usage.add(new Usage(System.nanoTime(), Nodes.cpuNanos(cluster)));
+            Figures figures = Nodes.whileAlive(cluster, client, () -> generator.run(read));
             double cores = (double) (usage.getLast().cpuNanos - usage.getFirst().cpuNanos)
                     / (usage.getLast().nanos - usage.getFirst().nanos);
             long resident = cluster.nodes().stream()

@@ -1,5 +1,6 @@
 package dev.vatline.bench.load;
 
+import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.kernel.Census;
@@ -8,13 +9,37 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the benchmarks read from a local cluster's processes. */
 public final class Nodes {
     private static final Duration RETIREMENT_STALL = Duration.ofSeconds(20);
 
     private Nodes() {}
+
+    /** Runs a measurement. If a node dies by itself, that ends the client and the run, with the node's last words. */
+    public static Figures whileAlive(LocalCluster cluster, Client client, Supplier<Figures> measurement) {
+        AtomicReference<@Nullable String> death = new AtomicReference<>();
+        try (ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor()) {
+            Runnable look = () -> cluster.nodes().stream()
+                    .filter(node -> !node.isRunning())
+                    .findFirst()
+                    .ifPresent(node -> {
+                        death.set(node.name() + " died: " + node.lastWords());
+                        client.abort();
+                    });
+            var _ = watcher.scheduleWithFixedDelay(look, 1, 1, TimeUnit.SECONDS);
+            return measurement.get();
+        } catch (RuntimeException failure) {
+            throw death.get() == null ? failure : new IllegalStateException(death.get());
+        }
+    }
 
     /** Of all nodes, followers included. */
     public static long cpuNanos(LocalCluster cluster) {

@@ -65,7 +65,9 @@ public final class OverloadBench {
             ClientOptions options = cluster.clientOptions("eu").onKernel(0);
             try (Client client = Client.connect(options);
                     Client outsider = Client.connect(options)) {
-                return new OverloadBench(settings, cluster, client, progress).measure(new Bystanders(outsider));
+                var _ = client.ended().thenRun(outsider::abort);
+                var bench = new OverloadBench(settings, cluster, client, progress);
+                return Nodes.whileAlive(cluster, client, () -> bench.measure(new Bystanders(outsider)));
             }
         }
     }

@@ -53,7 +53,8 @@ public final class PromisesBench {
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client =
                         Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
-            return new PromisesBench(client, seed).measure(cluster, count, progress);
+            return Nodes.whileAlive(
+                    cluster, client, () -> new PromisesBench(client, seed).measure(cluster, count, progress));
         }
     }
 

@@ -1,0 +1,157 @@
+package dev.vatline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.bench.calls.Counter;
+import dev.vatline.client.Client;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import dev.vatline.kernel.Census;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What the simulator cannot show of the client: its threads, the garbage collector and real processes. */
+@Timeout(120)
+class ClientIT {
+    private static final byte[] PAYLOAD = new byte[Counter.PAYLOAD_BYTES];
+
+    private static LocalCluster cluster;
+    private static int vats;
+
+    private final Client client = Client.connect(cluster.clientOptions("eu").onKernel(0));
+    private final Counter counter = client.create(
+            "counter-" + vats++,
+            Counter.class,
+            Blueprint.of(Counter.Saved.class).onKernel(1));
+
+    interface Relay extends Remote {
+        Promise<Long> relay();
+    }
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.start(ClusterPlan.of(3));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void close() {
+        client.close();
+    }
+
+    @Test
+    void manyThreadsKeepTheirOrderAcrossAKilledAndAPausedLeader() throws Exception {
+        int threads = 4;
+        int rounds = 3;
+        int callsPerRound = 500;
+        List<Long> all = new ArrayList<>();
+        LocalNode leader = cluster.nodes().getFirst();
+        try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+            for (int round = 0; round < rounds; round++) {
+                List<Future<List<Promise<Long>>>> sent = IntStream.range(0, threads)
+                        .mapToObj(_ -> pool.submit(() -> IntStream.range(0, callsPerRound)
+                                .mapToObj(_ -> counter.increment(PAYLOAD))
+                                .toList()))
+                        .toList();
+                if (round == 1) {
+                    leader.pause();
+                } else if (round == 2) {
+                    leader.kill();
+                }
+                for (var results : sent) {
+                    List<Long> counts =
+                            results.get().stream().map(client::await).toList();
+                    assertThat(counts).isSorted();
+                    all.addAll(counts);
+                }
+                if (round == 1) {
+                    leader.resume();
+                }
+                leader.start();
+                cluster.awaitServing(Duration.ofMinutes(1));
+            }
+        }
+        assertThat(all.stream().sorted())
+                .isEqualTo(LongStream.rangeClosed(1, (long) threads * rounds * callsPerRound)
+                        .boxed()
+                        .toList());
+    }
+
+    @Test
+    void aCallbackThatBlocksStallsNeitherCallsNorExportedObjects() {
+        Semaphore gate = new Semaphore(0);
+        CompletableFuture<Void> entered = new CompletableFuture<>();
+        var later = client.<Long>newPromise();
+        var blocked = client.future(later.promise()).thenRun(() -> {
+            entered.complete(null);
+            gate.acquireUninterruptibly();
+        });
+        later.resolver().resolve(0L);
+        entered.join();
+
+        Relay relay = client.export(Relay.class, () -> Promise.of(client.await(counter.increment(PAYLOAD))));
+        assertThat(client.await(relay.relay())).isEqualTo(1);
+        gate.release();
+        blocked.join();
+    }
+
+    @Test
+    void aCallbackCanWaitForAnotherFuture() {
+        var second = client.future(counter.increment(PAYLOAD))
+                .thenApply(_ -> client.future(counter.increment(PAYLOAD)).join());
+
+        assertThat(second.join()).isEqualTo(2);
+    }
+
+    @Test
+    void unreachableReferencesAreReleased() throws InterruptedException {
+        client.await(counter);
+        long before = objects();
+        List<Counter> held = new ArrayList<>();
+        IntStream.range(0, 500).forEach(_ -> held.add(counter.sibling()));
+        held.forEach(client::await);
+        Counter kept = held.getFirst();
+        assertThat(objects()).isGreaterThanOrEqualTo(before + 490);
+
+        held.clear();
+        while (objects() > before + 1) {
+            System.gc();
+            Thread.sleep(100);
+        }
+        assertThat(client.await(kept.increment(PAYLOAD))).isEqualTo(1);
+    }
+
+    @Test
+    void aWrongTokenIsRefusedWithTheReason() {
+        assertThatThrownBy(() -> Client.connect(cluster.clientOptions("eu").withToken("wrong")))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining("token");
+    }
+
+    private static long objects() {
+        return cluster.censuses().stream().mapToLong(Census::objects).sum();
+    }
+}
