@@ -19,5 +19,15 @@
       <groupId>dev.vatline</groupId>
       <artifactId>vatline-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.vatline</groupId>
+      <artifactId>vatline-simulator</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.xerial</groupId>
+      <artifactId>sqlite-jdbc</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -11,6 +11,7 @@ import dev.vatline.cli.cluster.AuthorityCommand;
 import dev.vatline.cli.cluster.ChaosCommand;
 import dev.vatline.cli.cluster.ClusterCommand;
 import dev.vatline.cli.cluster.RealLossCommand;
+import dev.vatline.cli.demo.DemoCommand;
 import dev.vatline.cli.programs.CallCommand;
 import dev.vatline.cli.programs.DeployCommand;
 import dev.vatline.cli.programs.EnvCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         versionProvider = Main.Version.class,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NewCommand.class,
             DeployCommand.class,

@@ -60,7 +60,7 @@ final class Ledger extends Durable<LedgerSteps> implements Account, LedgerSteps 
     private static boolean tookNothing(Failure failure) {
         return switch (failure.certainty()) {
             case NOT_RUN -> true;
-            case THREW -> failure.type().equals("DepositRefused");
+            case THREW -> failure.is(DepositRefused.class);
             case UNKNOWN -> false;
         };
     }

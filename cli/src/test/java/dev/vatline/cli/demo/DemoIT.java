@@ -1,0 +1,85 @@
+package dev.vatline.cli.demo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs {@code vatline demo} as a user does. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class DemoIT {
+    private static final Pattern NODE = Pattern.compile("\\(pid (\\d+)\\)");
+
+    private Process demo;
+
+    @AfterEach
+    void stop() {
+        demo.destroyForcibly();
+    }
+
+    @Test
+    void tellsTheWholeStoryAndLeavesNothingRunning() throws Exception {
+        start("--chains", "2");
+        String output = readUntil("The cluster is stopped");
+
+        assertThat(demo.waitFor()).as(output).isZero();
+        assertThat(output)
+                .containsSubsequence(
+                        "ok  bob's account shows: +200.00",
+                        "ok  dan's account shows, in order: +1.00 +3,000.00",
+                        "back to the client, is 440 ms",
+                        "ok  eve is debited",
+                        "ok  fay is not yet credited",
+                        "kill -9",
+                        "is restarted",
+                        "ok  one credit in fay's account: +125.00",
+                        "ok  money is conserved",
+                        "ok  entries in the promise tables of all kernels: 0")
+                .containsPattern("median +[\\d.]+ ms +[\\d.]+ +[\\d.]+ ms +[\\d.]+ +[\\d.]+ ms");
+        assertNodesHaveGone(output);
+    }
+
+    @Test
+    void stopsItsNodesWhenItIsInterrupted() throws Exception {
+        start();
+        String output = readUntil("Ten-hop chains");
+
+        // The JVM treats this as it does Ctrl-C, which a process started in the background may be set to ignore.
+        demo.toHandle().destroy();
+
+        String rest = readUntil("The cluster is stopped");
+        assertThat(demo.waitFor()).isNotZero();
+        assertThat(rest).doesNotContain("Exception", "wrong answer", "checks passed");
+        assertNodesHaveGone(output);
+    }
+
+    private void start(String... options) throws IOException {
+        List<String> command = new ArrayList<>(List.of(System.getProperty("vatline.launcher"), "demo"));
+        command.addAll(List.of(options));
+        demo = new ProcessBuilder(command).redirectErrorStream(true).start();
+    }
+
+    private String readUntil(String text) throws IOException {
+        StringBuilder output = new StringBuilder();
+        BufferedReader lines = demo.inputReader();
+        for (String line = lines.readLine(); line != null; line = line.contains(text) ? null : lines.readLine()) {
+            output.append(line).append('\n');
+        }
+        return output.toString();
+    }
+
+    private static void assertNodesHaveGone(String output) {
+        assertThat(NODE.matcher(output).results().map(found -> ProcessHandle.of(Long.parseLong(found.group(1)))))
+                .as(output)
+                .hasSize(9)
+                .allMatch(Optional::isEmpty);
+    }
+}
