@@ -78,6 +78,30 @@ public abstract class Durable<S> {
         return CurrentTurn.get().schedule(this, now().plus(delay), step);
     }
 
+    /**
+     * A promise that resolves when little is under way on a reference's connection. A producer that waits for it between
+     * batches is never slowed or cut.
+     */
+    protected static Promise<Void> room(Remote reference) {
+        return CurrentTurn.get().room(reference);
+    }
+
+    /**
+     * Runs a step when the connection that a reference uses is cut for holding too much. The wait keeps this object and
+     * the reference alive, so cancel it when it is no longer wanted.
+     */
+    protected final Timer whenCut(Remote reference, Consumer<S> step) {
+        return CurrentTurn.get().whenCut(this, reference, step);
+    }
+
+    /**
+     * Mends a reference that broke when a call on it was {@linkplain Failure#isCut refused by a cut}. Later calls follow
+     * those that were saved before the cut. Wait for {@link #room} first, or the next call breaks it again.
+     */
+    protected static void renew(Remote reference) {
+        CurrentTurn.get().renew(reference);
+    }
+
     /** The time of this turn, to the millisecond. It never goes back. */
     protected static Instant now() {
         return CurrentTurn.get().now();

@@ -53,6 +53,11 @@ public final class Failure extends RuntimeException {
         return type.equals(cause.getSimpleName());
     }
 
+    /** Whether the first cause was a connection that passed its hard cap. */
+    public boolean isCut() {
+        return type.equals("ConnectionCut");
+    }
+
     public String message() {
         return message;
     }

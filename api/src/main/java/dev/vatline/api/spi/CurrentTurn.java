@@ -3,6 +3,7 @@ package dev.vatline.api.spi;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
@@ -52,6 +53,12 @@ public abstract class CurrentTurn {
             Durable<S> owner, Collection<? extends Remote> promises, int needed, @Nullable Instant deadline);
 
     public abstract <S> Timer schedule(Durable<S> owner, Instant time, Consumer<S> step);
+
+    public abstract <S> Timer whenCut(Durable<S> owner, Remote reference, Consumer<S> step);
+
+    public abstract Promise<Void> room(Remote reference);
+
+    public abstract void renew(Remote reference);
 
     public abstract void cancel(Timer timer);
 }

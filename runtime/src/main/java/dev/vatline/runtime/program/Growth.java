@@ -36,7 +36,7 @@ enum Growth {
             AllowList.words("", "datesUntil doubles generate ints iterate longs range rangeClosed");
 
     static boolean needsGuard(MemberRefEntry member) {
-        return of(member) != null;
+        return of(member) != null || Texts.replacing(member) != null;
     }
 
     static @Nullable Growth of(MemberRefEntry member) {

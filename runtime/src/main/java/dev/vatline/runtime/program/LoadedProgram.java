@@ -133,7 +133,9 @@ public final class LoadedProgram implements Code {
 
         @Override
         protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-            if (name.startsWith("dev.vatline.api.") || name.equals(Meter.class.getName())) {
+            if (name.startsWith("dev.vatline.api.")
+                    || name.equals(Meter.class.getName())
+                    || name.equals(Texts.class.getName())) {
                 return Class.forName(name, false, Meter.class.getClassLoader());
             }
             byte[] bytes = metered.get(name);

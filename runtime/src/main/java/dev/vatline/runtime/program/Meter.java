@@ -24,8 +24,9 @@ public final class Meter {
     /** Nested calls of the program's own methods. */
     static final int MAX_DEPTH = 1000;
 
-    /** All that is allocated, whether or not it is still in use. */
-    static final long MAX_ALLOCATED_BYTES = 128L << 20;
+    /** All that is allocated, whether or not it is still in use. One more call can double it, and must still fit. */
+    static final long MAX_ALLOCATED_BYTES =
+            Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 8);
 
     private static final long MAX_NUMBER_BITS = 100_000;
     private static final int STEPS_BETWEEN_CHECKS = 4096;
@@ -117,6 +118,16 @@ public final class Meter {
     public void reservePower(@Nullable Object base, int exponent) {
         BigInteger whole = base instanceof BigDecimal decimal ? decimal.unscaledValue() : (BigInteger) base;
         reserveNumber(Math.abs((double) exponent) * (whole == null ? 0 : whole.bitLength()));
+    }
+
+    /** One operation on a huge number could run for minutes, so none may be made. */
+    public void madeNumber(@Nullable Object number) {
+        if (number instanceof BigDecimal decimal) {
+            reserveNumber(Math.max(Math.abs((double) decimal.scale()), decimal.precision()));
+        } else if (number instanceof BigInteger whole) {
+            reserveNumber(whole.bitLength());
+        }
+        called();
     }
 
     /** A filter, because a stream with one no longer allocates for its whole size at once. */

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 final class Metering implements CodeTransform {
     private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
 
+    private static final ClassDesc TEXTS = ClassDesc.of(Texts.class.getName());
+
     /** Their methods take a short, fixed time and allocate next to nothing. */
     private static final Set<String> CHEAP =
             AllowList.words("java/lang/", "Boolean Byte Character Double Enum Float Integer Long Math Record Short");
@@ -128,18 +130,36 @@ final class Metering implements CodeTransform {
     }
 
     private void invoke(InvokeInstruction invocation, CodeBuilder out) {
+        MethodTypeDesc replacement = Texts.replacing(invocation.method());
+        if (replacement != null) {
+            call(
+                    out.invokestatic(TEXTS, invocation.name().stringValue(), replacement)
+                            .aload(meterSlot),
+                    "called");
+            return;
+        }
         Growth growth = Growth.of(invocation.method());
         if (growth != null && growth != Growth.STREAM) {
             reserve(growth, invocation.typeSymbol().parameterList(), out);
         }
         out.with(invocation);
         String owner = invocation.owner().asInternalName();
-        if (growth == Growth.STREAM) {
+        if (returnsNumber(invocation)) {
+            call(out.dup().aload(meterSlot).swap(), "madeNumber", CD_Object);
+        } else if (growth == Growth.STREAM) {
             ClassDesc stream = invocation.typeSymbol().returnType();
             out.invokestatic(METER, "watch", MethodTypeDesc.of(stream, stream));
         } else if ((AllowList.isReserved(owner) && !CHEAP.contains(owner)) || owner.startsWith("[")) {
             call(out.aload(meterSlot), "called");
         }
+    }
+
+    /** Compilers leave a new object on the stack after its constructor. Code that does not will fail to load. */
+    private static boolean returnsNumber(InvokeInstruction invocation) {
+        ClassDesc result = invocation.name().equalsString("<init>")
+                ? invocation.owner().asSymbol()
+                : invocation.typeSymbol().returnType();
+        return result.descriptorString().startsWith("Ljava/math/Big");
     }
 
     private void reserve(Growth growth, List<ClassDesc> parameters, CodeBuilder out) {

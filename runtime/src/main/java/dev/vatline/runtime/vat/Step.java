@@ -22,18 +22,21 @@ import org.jspecify.annotations.Nullable;
  * <p>Its message is a call's message and one more byte, which says whether the last reference is the result's resolver.
  */
 final class Step implements Handle, InvocationHandler {
+    /** Makes the act that says what the step waits for. */
+    interface Wait {
+        Act toAct(long id, long object, Value message);
+    }
+
     private final TurnScope scope;
     private final LiveObject owner;
     private final RemoteType steps;
     private final long id;
-    private final long[] promises;
-    private final int needed;
-    private final long deadlineMillis;
+    private final Wait wait;
     private @Nullable Value call;
     private long promise = Names.NONE;
     private long resolver = Names.NONE;
 
-    Step(TurnScope scope, LiveObject owner, long[] promises, int needed, long deadlineMillis) {
+    Step(TurnScope scope, LiveObject owner, Wait wait) {
         RemoteType declared = owner.type().steps();
         if (declared == null) {
             throw ValueException.unsupported(owner.type().type().getSimpleName()
@@ -43,9 +46,7 @@ final class Step implements Handle, InvocationHandler {
         this.owner = owner;
         this.steps = declared;
         this.id = scope.delivery().fresh(Names.Kind.RECORD);
-        this.promises = promises;
-        this.needed = needed;
-        this.deadlineMillis = deadlineMillis;
+        this.wait = wait;
     }
 
     /** The resolver of a delivered step's result, or {@link Names#NONE}. */
@@ -109,6 +110,6 @@ final class Step implements Handle, InvocationHandler {
             names[names.length - 1] = resolver;
         }
         Value message = new Value(bytes, names);
-        scope.add(new Act.Await(id, owner.name(), message, promises, needed, deadlineMillis), message.sizeBytes());
+        scope.add(wait.toAct(id, owner.name(), message), message.sizeBytes());
     }
 }

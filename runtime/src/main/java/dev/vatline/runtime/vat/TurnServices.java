@@ -3,11 +3,11 @@ package dev.vatline.runtime.vat;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
-import dev.vatline.api.spi.Ready;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Names;
@@ -100,11 +100,26 @@ final class TurnServices extends CurrentTurn {
     }
 
     @Override
-    @SuppressWarnings("unchecked")
     public <S> Timer schedule(Durable<S> owner, Instant time, Consumer<S> naming) {
-        Step step = step(owner, List.of(), 1, time);
-        naming.accept((S) step.recorder());
-        return new Timer(step.id());
+        return cancellable(step(owner, List.of(), 1, time), naming);
+    }
+
+    @Override
+    public <S> Timer whenCut(Durable<S> owner, Remote reference, Consumer<S> naming) {
+        long name = mention(reference);
+        return cancellable(step(owner, (id, object, message) -> new Act.AwaitCut(id, object, message, name)), naming);
+    }
+
+    @Override
+    public Promise<Void> room(Remote reference) {
+        var act = new Act.AwaitRoom(mention(reference), delivery.fresh(Names.Kind.PROMISE));
+        scope.add(act, 0);
+        return References.promise(scope.handle(act.promise()), Scalar.VOID);
+    }
+
+    @Override
+    public void renew(Remote reference) {
+        scope.add(new Act.Renew(mention(reference)), 0);
     }
 
     @Override
@@ -116,17 +131,34 @@ final class TurnServices extends CurrentTurn {
         long[] names = new long[promises.size()];
         int named = 0;
         for (Remote promise : promises) {
-            Remote awaited = promise instanceof Ready.Fulfilled<?>(Remote reference) ? reference : promise;
-            Handle handle = References.handleOf(Objects.requireNonNull(awaited, "cannot wait for null"));
+            Handle handle = References.handleOf(Objects.requireNonNull(promise, "cannot wait for null"));
             if (handle != null) {
                 names[named++] = scope.mention(handle);
             }
         }
         // What has no name is a local object, or a promise that was made settled.
         int stillNeeded = Math.max(0, needed - (names.length - named));
-        Step step = new Step(scope, scope.live(owner), Arrays.copyOf(names, named), stillNeeded, millis(deadline));
+        long[] awaited = Arrays.copyOf(names, named);
+        long deadlineMillis = millis(deadline);
+        return step(
+                owner,
+                (id, object, message) -> new Act.Await(id, object, message, awaited, stillNeeded, deadlineMillis));
+    }
+
+    private Step step(Durable<?> owner, Step.Wait wait) {
+        Step step = new Step(scope, scope.live(owner), wait);
         scope.addStep(step);
         return step;
+    }
+
+    @SuppressWarnings("unchecked")
+    private static <S> Timer cancellable(Step step, Consumer<S> naming) {
+        naming.accept((S) step.recorder());
+        return new Timer(step.id());
+    }
+
+    private long mention(Remote reference) {
+        return scope.mention(References.exported(reference, scope));
     }
 
     /** Rounded up, so that a step never runs early. */

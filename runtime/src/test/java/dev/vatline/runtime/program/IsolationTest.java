@@ -100,12 +100,18 @@ class IsolationTest {
             var big = Collections.nCopies(300_000, 1).stream().toList(); while (!big.contains(null == this ? 1 : 2)) {} | | processor time
             down(); | void down() { down(); }                                              | nested more than 1000 deep
             down(); | void down() { try { down(); } catch (Throwable t) { down(); } }      | nested more than 1000 deep
-            result = new long[Integer.MAX_VALUE - 8];                                   |  | allocated more than 128 MiB
-            result = new int[100_000][100_000][0];                                      |  | allocated more than 128 MiB
-            var all = new LinkedList<Object>(); while (count > 0) all.add(new byte[999]); | | allocated more than 128 MiB
-            String s = "x"; while (count > 0) s = s + s;                                |  | allocated more than 128 MiB
-            "x".repeat(1000).repeat(1_000_000);                                         |  | allocated more than 128 MiB
-            new ArrayList<String>(2_000_000_000);                                       |  | allocated more than 128 MiB
+            result = new long[Integer.MAX_VALUE - 8];                                   |  | it allocated more than
+            result = new int[100_000][100_000][0];                                      |  | it allocated more than
+            var all = new LinkedList<Object>(); while (count > 0) all.add(new byte[999]); | | it allocated more than
+            String s = "x"; while (count > 0) s = s + s;                                |  | it allocated more than
+            "x".repeat(1000).repeat(1_000_000);                                         |  | it allocated more than
+            new ArrayList<String>(2_000_000_000);                                       |  | it allocated more than
+            BigDecimal n = new BigDecimal("1.1"); while (count > 0) n = n.multiply(n);  |  | asked for a number
+            new BigDecimal("1e999999999").add(BigDecimal.ONE);                          |  | asked for a number
+            "a".repeat(80).matches("(.*a){20}b");                                       |  | it ran for more than
+            java.util.regex.Pattern.compile("(.*a){20}b").matcher("a".repeat(80)).find(); | | it ran for more than
+            "x".repeat(30_000).replace("x", "y".repeat(30_000));                        |  | it allocated more than
+            String.join("", Collections.nCopies(30_000, "y".repeat(30_000)));           |  | it allocated more than
             BigInteger.TEN.pow(500_000_000);                                            |  | asked for a number
             BigDecimal.ONE.setScale(900_000_000);                                       |  | asked for a number
             """)
@@ -152,7 +158,7 @@ class IsolationTest {
                 sorted.sort(Comparator.<Integer>naturalOrder().reversed());
                 result = String.format(Locale.ROOT, "%d %s %.2f %s %s %d %s", area, byLength, RATE.pow(2).setScale(2, RoundingMode.HALF_EVEN), log,
                         sorted, IntStream.rangeClosed(1, 4).map(App::factorial).sum(), LocalDate.of(2020, 2, 28).plusDays(1))
-                        + "a,b".split(",").length + Optional.of(new Circle(1)).map(Circle::radius).orElseThrow();
+                        + "a,b".split(",").length + String.join("-", List.of("a", "b")).replace("-", "+").replaceAll("(a).", "$1$1") + Optional.of(new Circle(1)).map(Circle::radius).orElseThrow();
                 """, """
                 sealed interface Shape {} record Circle(int radius) implements Shape {} record Square(int side) implements Shape {}
                 enum Dot implements Shape { ONE }
@@ -165,7 +171,7 @@ class IsolationTest {
                 static void fail() { throw new Refusal("no"); }
                 """));
         assertThat(bench.ask(bench.create("app.App"), "run"))
-                .isEqualTo("22 {1=1, 2=2} 2.25 --ababclosed21!oneCircle[radius=0] [3, 2, 1] 33 2020-02-2921");
+                .isEqualTo("22 {1=1, 2=2} 2.25 --ababclosed21!oneCircle[radius=0] [3, 2, 1] 33 2020-02-292aab1");
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.vatline.runtime.host.FrontDesk;
 import dev.vatline.runtime.host.ProgramInfo;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.programs.second.Refunding;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -101,6 +102,28 @@ class DeployTest {
         assertThat(client.await(client.frontDesk().programs()))
                 .extracting(ProgramInfo::latestVersion)
                 .containsExactly(2);
+    }
+
+    @Test
+    void noKernelSwitchesUntilAllHaveTheNewVersionButEachAlreadyKnowsItsMethods() {
+        Refunding till = client.await(client.create("a", Refunding.class, SHOP.inRegion("east")));
+        List<Till> others = Stream.of("west", "south")
+                .map(region -> client.await(client.create(region, Till.class, SHOP.inRegion(region))))
+                .toList();
+        assertThatThrownBy(() -> client.await(till.refund(1))).hasMessageContaining("UnknownMethod");
+        world.isolate("south");
+        Promise<ProgramInfo> upgraded = send("shop", SECOND, FrontDesk.Intent.UPGRADE);
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(upgraded.isSettled()).isFalse();
+        assertThat(client.await(till.version())).startsWith("first");
+        assertThat(client.await(till.refund(3))).isEqualTo(-3);
+        assertThatThrownBy(() -> client.await(client.frontDesk().rollBack("shop", Optional.of(1))))
+                .hasMessageContaining("has not yet reached every kernel");
+
+        world.heal();
+        client.await(upgraded);
+        others.forEach(other -> assertThat(client.await(other.version())).isEqualTo("second"));
     }
 
     @Test

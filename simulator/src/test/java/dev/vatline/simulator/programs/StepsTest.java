@@ -116,7 +116,7 @@ class StepsTest {
 
         @Override
         public void cancel(String note) {
-            timers.remove(note).cancel();
+            timers.getOrDefault(note, new Timer(-1)).cancel();
         }
 
         @Override
@@ -160,6 +160,7 @@ class StepsTest {
         world.settle();
         world.assertTablesEmpty();
         assertThat(world.census().continuations()).isZero();
+        assertThat(world.census().failures()).isZero();
     }
 
     @Test
@@ -203,6 +204,7 @@ class StepsTest {
         assertThat(client.await(desk.notes())).isEmpty();
         world.skip(Duration.ofDays(4));
         desk.cancel("first");
+        desk.cancel("never set");
         assertThat(client.await(desk.notes())).containsExactly("first", "third");
     }
 

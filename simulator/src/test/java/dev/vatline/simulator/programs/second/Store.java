@@ -7,9 +7,9 @@ import dev.vatline.simulator.programs.Till;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Renames a class, a field and a step, removes a field, and adds a field, a step and a class. */
+/** Renames a class, a field and a step, removes a field, and adds a field, a method, a step and a class. */
 @SavedAs("Shop")
-public class Store extends Durable<StoreSteps> implements Till, StoreSteps {
+public class Store extends Durable<StoreSteps> implements Refunding, StoreSteps {
     static final class Drawer extends Store {}
 
     @SavedAs("total")
@@ -27,6 +27,11 @@ public class Store extends Durable<StoreSteps> implements Till, StoreSteps {
     @Override
     public Promise<Long> addAfter(Promise<String> gate, long cents) {
         return after(gate).admitted(cents);
+    }
+
+    @Override
+    public Promise<Long> refund(long cents) {
+        return add(-cents);
     }
 
     @Override

@@ -1,0 +1,122 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Directory;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
+import dev.vatline.runtime.Grant;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** The part of a host that clients and vats call. It checks the caller's grant, and passes each request to its shard. */
+abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
+    private static final int MOST_VATS_LISTED = 1000;
+
+    abstract Hosts hosts();
+
+    abstract Reach reachOf(String caller);
+
+    @Override
+    public Remote lookup(String name, String caller) {
+        Refusals.checkName("vat", name);
+        Grant grant = hosts().grant();
+        if (grant != null && !grant.mayLookUp(name)) {
+            throw new Refusals.NotAllowed("this token may not look up " + name);
+        }
+        return hosts().shardOf(name).find(name, reachOf(caller));
+    }
+
+    @Override
+    public Remote create(Order order, boolean mayExist, String caller) {
+        requireAdministrator("create vats");
+        Refusals.checkName("vat", order.name());
+        order.beside().ifPresent(neighbour -> Refusals.checkName("vat", neighbour));
+        if (!order.program().isEmpty()) {
+            Refusals.checkName("program", order.program());
+        }
+        Grant grant = hosts().grant();
+        if (grant != null && !grant.mayLookUp(order.name())) {
+            throw new Refusals.NotAllowed("this token may not look up " + order.name() + ", so it may not create it");
+        }
+        return hosts().shardOf(order.name()).register(order, mayExist, reachOf(caller));
+    }
+
+    @Override
+    public Promise<List<Directory.Entry>> list(String prefix, String after, int limit, String caller) {
+        requireAdministrator("list vats");
+        if (limit < 1 || limit > MOST_VATS_LISTED) {
+            throw new Refusal("a list has from 1 to " + MOST_VATS_LISTED + " vats, not " + limit);
+        }
+        Reach reach = reachOf(caller);
+        var parts = hosts().askEveryShard(shard -> shard.listShard(prefix, after, limit, reach));
+        return after(parts).mergeEntries(parts, limit);
+    }
+
+    @Override
+    public Promise<Void> end(String name, String caller) {
+        requireAdministrator("end vats");
+        Refusals.checkName("vat", name);
+        return hosts().shardOf(name).unregister(name, reachOf(caller));
+    }
+
+    @Override
+    public Promise<Integer> claimSession(String name) {
+        Refusals.checkName("session", name);
+        String holder = Objects.requireNonNull(hosts().grant(), "only a client has a session")
+                .holder();
+        return hosts().shardOf(name).holdSession(holder, name, hosts().ownKernel());
+    }
+
+    @Override
+    public Promise<ProgramInfo> deploy(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
+        requireAdministrator("deploy programs");
+        Refusals.checkName("program", program);
+        return hosts().shardOf(program).release(program, jar, intent, reach);
+    }
+
+    @Override
+    public Promise<ProgramInfo> rollBack(String program, Optional<Integer> version) {
+        requireAdministrator("roll programs back");
+        Refusals.checkName("program", program);
+        return hosts().shardOf(program).revert(program, version);
+    }
+
+    @Override
+    public Promise<List<ProgramInfo>> programs() {
+        requireAdministrator("list programs");
+        var parts = hosts().askEveryShard(Host::listProgramsOfShard);
+        return after(parts).mergePrograms(parts);
+    }
+
+    @Override
+    public Promise<List<Directory.Entry>> mergeEntries(List<Promise<List<Directory.Entry>>> parts, int limit) {
+        // The order of the shards' keys, which differs from String's for characters past U+FFFF.
+        Comparator<Directory.Entry> byName =
+                Comparator.comparing(entry -> entry.name().getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+        return Promise.of(parts.stream()
+                .flatMap(part -> part.get().stream())
+                .sorted(byName)
+                .limit(limit)
+                .toList());
+    }
+
+    @Override
+    public Promise<List<ProgramInfo>> mergePrograms(List<Promise<List<ProgramInfo>>> parts) {
+        return Promise.of(parts.stream()
+                .flatMap(part -> part.get().stream())
+                .sorted(Comparator.comparing(ProgramInfo::name))
+                .toList());
+    }
+
+    private void requireAdministrator(String what) {
+        Grant grant = hosts().grant();
+        if (grant != null && !grant.administer()) {
+            throw new Refusals.NotAllowed("this token may not " + what + ": that needs the right to administer");
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.vatline.runtime.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.Jars;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RegistryTest {
+    private static final long HOST = Names.host(0);
+
+    private final Bench bench = Bench.onClassPath();
+
+    @Test
+    void anUpgradeThatCannotBeSentToEveryKernelIsAbandoned() {
+        bench.ask(HOST, "release", "app", Jars.compile("class App extends Durable<Void> {}"), FrontDesk.Intent.DEPLOY);
+        bench.call(HOST, "subscribe", "app", 1);
+        bench.call(HOST, "subscribe", "app", 2);
+        Turn upgrading = bench.call(
+                HOST,
+                "release",
+                "app",
+                Jars.compile("class App extends Durable<Void> { int added; }"),
+                FrontDesk.Intent.UPGRADE);
+        Act.Await staged = Bench.acts(upgrading, Act.Await.class).getFirst();
+        bench.settle(staged.promises()[0], Outcome.Data.NOTHING);
+        bench.settle(staged.promises()[1], new Outcome.Failure(Outcome.Certainty.NOT_RUN, "ConnectionCut", "", ""));
+
+        Turn abandoned = bench.resume(staged);
+
+        assertThat(Bench.acts(abandoned, Act.Send.class)).isEmpty();
+        assertThat(Bench.acts(abandoned, Act.Resolve.class).getFirst().outcome().toString())
+                .contains("did not reach every kernel", "ConnectionCut");
+        assertThat(bench.ask(HOST, "listProgramsOfShard").toString()).contains("version=1", "changing=false");
+    }
+
+    @Test
+    void aKernelNeverSwitchesToAJarThatItLacks() {
+        assertThatThrownBy(() -> bench.ask(HOST, "install", "app", "digest", null, List.of(), List.of()))
+                .hasMessageContaining("NoSuchProgram");
+    }
+}
