@@ -85,6 +85,8 @@ public final class Forwarding {
         }
         if (place.isResolved() && !isCancelled) {
             forward(close.target(), place, close);
+        } else if (isCancelled) {
+            places.probe(place);
         }
         places.tend(close.target(), place);
     }

@@ -13,6 +13,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,14 @@ public final class Places {
     void decide(long promise, Resolution resolution, boolean ran) {
         resolve(promise, resolution, ran);
         Place place = resolution instanceof Resolution.Onward ? edit(promise) : null;
-        if (place != null && place.forwarder != null && place.watchers.isEmpty()) {
+        if (place != null) {
+            probe(place);
+        }
+    }
+
+    /** Sends a watch that answers to nobody, if the place forwards to a promise and has no other watch to send on. */
+    void probe(Place place) {
+        if (place.forwarder != null && Names.isPromise(place.forwarder.name) && place.watchers.isEmpty()) {
             Frame probe = new Frame.Watch(place.forwarder.name, false, Watcher.PROBE);
             handles.emit(place.forwarder, Handles.Order.LAZY, probe);
         }
