@@ -38,6 +38,8 @@ final class Member implements SnapshotReceiver.Destination {
     /** How many times the usual length of log is kept for a follower that is being brought up to date. */
     private static final int CATCH_UP_FACTOR = 64;
 
+    private static final boolean TRIAL_REPLAY = Boolean.getBoolean("trial.replay");
+
     private final Context context;
     private final Scope scope;
     private final Recovery recovery;
@@ -282,7 +284,7 @@ final class Member implements SnapshotReceiver.Destination {
     }
 
     private void apply() {
-        if (isApplyScheduled) {
+        if (isApplyScheduled || (term == null && TRIAL_REPLAY)) {
             return;
         }
         if (applier.apply(writer.commitIndex())) {

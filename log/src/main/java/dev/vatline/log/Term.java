@@ -161,7 +161,21 @@ final class Term {
                     .forEach(member -> feeds.computeIfAbsent(member, _ -> new Feed(source, member, () -> ++lastEpoch)));
         }
         for (Feed feed : feeds.values()) {
+            feed.setUrgent(isHandingOver() || isNeeded(feed, members));
+        }
+        for (Feed feed : feeds.values()) {
             feed.send();
         }
+    }
+
+    /** Whether a follower is among the fewest that make a majority, taking those that have synced the most. */
+    private boolean isNeeded(Feed feed, Members members) {
+        int ahead = 0;
+        for (Feed other : feeds.values()) {
+            if (members.voters().contains(other.member()) && other.isAheadOf(feed)) {
+                ahead++;
+            }
+        }
+        return leading == null || ahead < members.voters().size() / 2;
     }
 }

@@ -6,5 +6,11 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Measure real nodes, with TLS and syncs on, and check every answer.",
-        subcommands = {ChainCommand.class, CallsCommand.class, PromisesCommand.class, OverloadCommand.class})
+        subcommands = {
+            ChainCommand.class,
+            CallsCommand.class,
+            PromisesCommand.class,
+            OverloadCommand.class,
+            LogCommand.class
+        })
 public final class BenchCommand {}

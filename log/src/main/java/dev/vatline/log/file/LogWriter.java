@@ -16,6 +16,7 @@ public final class LogWriter {
     private static final int WRITE_BYTES = 2 << 20;
     private static final int CACHED_ENTRIES = 1024;
     private static final int WAITERS = 64;
+    private static final long TRIAL_FIXED_NANOS = Long.getLong("trial.fixed", 0) * 1000;
 
     private record Waiter(long index, Runnable task) {}
 
@@ -42,6 +43,7 @@ public final class LogWriter {
     private long writeStartNanos;
     private long lastWriteNanos;
     private boolean isWriting;
+    private boolean isTimed;
     private boolean isSealed = true;
 
     /** Takes over files that have been adopted. */
@@ -137,8 +139,18 @@ public final class LogWriter {
     }
 
     public void flush() {
-        if (!isWriting && !isSyncedThrough(log.lastIndex())) {
-            write();
+        if (!isWriting && !isTimed && !isSyncedThrough(log.lastIndex())) {
+            if (TRIAL_FIXED_NANOS == 0) {
+                write();
+            } else {
+                isTimed = true;
+                scope.schedule(TRIAL_FIXED_NANOS, () -> {
+                    isTimed = false;
+                    if (!isWriting) {
+                        write();
+                    }
+                });
+            }
         }
     }
 

@@ -30,6 +30,11 @@ public final class Feed {
 
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** A follower that a majority does not need is sent entries this often. It is the most that a lost packet costs. */
+    private static final long SPARE_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("trial.spare", 0));
+
+    private static final int GATHERED_ENTRIES = 128;
+
     /** A follower has caught up if it has synced all that the leader had this many ticks ago. */
     private static final int LAG_TICKS = 5;
 
@@ -54,6 +59,7 @@ public final class Feed {
     private int steadyTicks;
     private boolean isProbing = true;
     private boolean isGathering;
+    private boolean isUrgent = true;
     private boolean canLead;
     private boolean isClosed;
 
@@ -100,14 +106,27 @@ public final class Feed {
         return snapshot != null ? snapshot.index() : isProbing ? sentIndex : syncedIndex;
     }
 
+    /** Whether commits are counting on this follower. If not, its entries gather for longer. */
+    public void setUrgent(boolean urgent) {
+        isUrgent = urgent;
+    }
+
+    /** Of two that have synced as much, the one that commits were counting on stays ahead. */
+    public boolean isAheadOf(Feed other) {
+        return syncedIndex != other.syncedIndex
+                ? syncedIndex > other.syncedIndex
+                : isUrgent != other.isUrgent ? isUrgent : member < other.member;
+    }
+
     /** Sends the entries that it has not been sent, as far as the window allows. */
     public void send() {
         if (!isProbing && sentIndex < log.base().index()) {
             probe(sentIndex);
         }
         while (!isProbing && sentIndex < log.lastIndex() && flyingBytes < (long) WINDOW_PARTS * partBytes()) {
-            if (flights.size() >= EAGER_PACKETS && shouldGather()) {
-                gather();
+            long waitNanos = gatherNanos();
+            if (waitNanos > 0) {
+                gather(waitNanos);
                 return;
             }
             sendEntries();
@@ -189,15 +208,18 @@ public final class Feed {
         }
     }
 
-    private boolean shouldGather() {
-        return source.scope.nowNanos() - sentNanos < GATHER_NANOS
-                && log.entry(sentIndex + 1).length() < partBytes() / 2;
+    /** How much longer the unsent entries should wait for company. */
+    private long gatherNanos() {
+        long pauseNanos = !isUrgent ? SPARE_NANOS : flights.size() >= EAGER_PACKETS ? GATHER_NANOS : 0;
+        boolean isMuch = log.lastIndex() - sentIndex >= GATHERED_ENTRIES
+                || log.entry(sentIndex + 1).length() >= partBytes() / 8;
+        return isMuch ? 0 : sentNanos + pauseNanos - source.scope.nowNanos();
     }
 
-    private void gather() {
+    private void gather(long waitNanos) {
         if (!isGathering) {
             isGathering = true;
-            source.scope.schedule(GATHER_NANOS, () -> {
+            source.scope.schedule(waitNanos, () -> {
                 isGathering = false;
                 if (!isClosed) {
                     send();
