@@ -23,10 +23,10 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.Timer;
 import java.util.UUID;
 import java.util.WeakHashMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -138,8 +138,6 @@ class ArchitectureTest {
                                 ProcessBuilder.class,
                                 Clock.class,
                                 InstantSource.class,
-                                Random.class,
-                                SplittableRandom.class,
                                 UUID.class,
                                 IdentityHashMap.class,
                                 WeakHashMap.class)),
@@ -159,6 +157,10 @@ class ArchitectureTest {
 
     private static boolean isImpure(JavaAccess<?> access) {
         String name = access.getTarget().getName();
+        // A generator is a pure function of its seed, if it is given one.
+        if (access.getTargetOwner().isAssignableTo(RandomGenerator.class)) {
+            return access.getTarget().getFullName().endsWith("<init>()");
+        }
         return access.getTargetOwner().isEquivalentTo(System.class)
                 ? !name.equals("arraycopy")
                 : access.getTargetOwner().getPackageName().startsWith("java.") && IMPURE_METHODS.contains(name);
