@@ -19,11 +19,7 @@
       <groupId>dev.vatline</groupId>
       <artifactId>vatline-client</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
-    </dependency>
-    <!-- Nodes use epoll and BoringSSL on Linux. Elsewhere, and in users' clients, Netty uses the JDK's own. -->
+    <!-- Nodes get epoll and BoringSSL. Users' clients do not, and Netty then uses the JDK's own. -->
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-native-epoll</artifactId>
@@ -39,13 +35,6 @@
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <classifier>linux-x86_64</classifier>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <classifier>linux-aarch_64</classifier>
       <scope>runtime</scope>
     </dependency>
   </dependencies>

@@ -51,6 +51,10 @@ public final class LocalNode {
         return address;
     }
 
+    public Path configFile() {
+        return files.config(name());
+    }
+
     public Path dataFolder() {
         return files.node(name()).resolve("data");
     }
@@ -66,7 +70,7 @@ public final class LocalNode {
             return Optional.ofNullable(child).filter(Process::isAlive).map(Process::toHandle);
         }
         try {
-            String config = files.config(name()).toString();
+            String config = configFile().toString();
             return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
                     .filter(found -> found.info().commandLine().orElse("").endsWith(" " + config));
         } catch (IOException | NumberFormatException neverStarted) {
@@ -109,7 +113,7 @@ public final class LocalNode {
         // Ctrl-C and a closed terminal reach the whole process group. Only the node's owner should end it.
         command.addAll(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh", NodeJvm.java(), "@java.options"));
         command.add((tiedToThisProcess ? TiedNode.class : NodeMain.class).getName());
-        command.add(files.config(name()).toString());
+        command.add(configFile().toString());
         try {
             var builder = new ProcessBuilder(command)
                     .directory(files.folder().toFile())

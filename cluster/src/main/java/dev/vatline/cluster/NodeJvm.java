@@ -1,10 +1,17 @@
 package dev.vatline.cluster;
 
 import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -12,6 +19,9 @@ import java.util.stream.Stream;
 final class NodeJvm {
     /** The C library would keep a pool of memory for nearly every thread. */
     static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2");
+
+    private static final Pattern CACHE_OPTIONS =
+            Pattern.compile("-XX:(AOTCache=|\\+UnlockDiagnosticVMOptions|ArchiveRelocationMode=)|-Xlog:aot");
 
     private NodeJvm() {}
 
@@ -23,15 +33,29 @@ final class NodeJvm {
         List<String> options = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "-XX:+UseCompactObjectHeaders",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:+PerfDisableSharedMem",
                 "-Xmx" + plan.heapMebibytes() + "m"));
+        options.addAll(optionsOfEveryNode());
+        // The launcher gives this JVM its ahead-of-time cache, which fits any JVM with the same class path.
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(option -> CACHE_OPTIONS.matcher(option).lookingAt())
+                .forEach(options::add);
         if (plan.javaOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
             options.add("-XX:+UseSerialGC");
         }
         options.addAll(plan.javaOptions());
         options.addAll(List.of("-cp", classPath(plan)));
         return options;
+    }
+
+    private static List<String> optionsOfEveryNode() {
+        try (InputStream file = Objects.requireNonNull(NodeJvm.class.getResourceAsStream("node.options"))) {
+            return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     private static String classPath(ClusterPlan plan) {

@@ -137,7 +137,11 @@ public final class Tls {
 
     private static SslContext build(SslContextBuilder builder, X509Certificate authority) {
         try {
-            return builder.trustManager(authority).protocols("TLSv1.3").build();
+            // The default kind of key store would encrypt the key in memory, slowly, only to decrypt it again.
+            return builder.keyStoreType("JKS")
+                    .trustManager(authority)
+                    .protocols("TLSv1.3")
+                    .build();
         } catch (SSLException failure) {
             throw new IllegalArgumentException("cannot set up TLS: " + failure.getMessage(), failure);
         }

@@ -1,0 +1,68 @@
+package dev.vatline.cli;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.client.Client;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.Folders;
+import dev.vatline.cluster.Inspector;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.examples.settlement.Account;
+import dev.vatline.examples.settlement.Bank;
+import dev.vatline.examples.settlement.Branch;
+import dev.vatline.node.NodeProcess;
+import dev.vatline.node.config.ConfigFile;
+import dev.vatline.platform.inject.Conditions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Does once, in one process, what commands and nodes do when they start. The launcher has the JVM record it as an
+ * ahead-of-time cache, which later processes map in place of loading those classes.
+ */
+public final class Rehearsal {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    private static final int PAYMENTS = 200;
+
+    private Rehearsal() {}
+
+    public static void main(String[] arguments) throws IOException {
+        Main.commandLine().parseArgs("cluster", "status", "--json");
+        Path folder = Files.createTempDirectory("vatline-rehearsal");
+        ClusterPlan plan = ClusterPlan.of(3).conditions(Conditions.NONE.withDelayMillis(1));
+        try (LocalCluster cluster = LocalCluster.prepare(plan, folder);
+                var inspector = new Inspector(cluster.operatorOptions())) {
+            List<NodeProcess> nodes = cluster.nodes().parallelStream()
+                    .map(node -> NodeProcess.start(ConfigFile.read(node.configFile())))
+                    .toList();
+            inspector.await(PATIENCE, Inspector::troubles);
+            pay(cluster);
+            Json.line(inspector.health().censuses());
+            nodes.parallelStream().forEach(NodeProcess::close);
+        } finally {
+            Folders.delete(folder);
+        }
+        System.exit(0);
+    }
+
+    private static void pay(LocalCluster cluster) {
+        try (Client client =
+                Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
+            List<Bank> banks = IntStream.range(0, 2)
+                    .mapToObj(kernel -> client.create(
+                            "bank" + kernel,
+                            Bank.class,
+                            Blueprint.of(Branch.class).onKernel(kernel)))
+                    .toList();
+            banks.getFirst().connect("other", banks.getLast());
+            for (int number = 0; number < PAYMENTS; number++) {
+                Account payer = banks.getFirst().open("payer" + number);
+                payer.deposit(2);
+                client.await(payer.pay(banks.getFirst().via("other").open("payee" + number), 1), PATIENCE);
+            }
+        }
+    }
+}
