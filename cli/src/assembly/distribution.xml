@@ -8,6 +8,10 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>../cluster/src/main/resources/dev/vatline/cluster/node.options</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
       <source>../LICENSE</source>
     </file>
   </files>

@@ -39,10 +39,9 @@ final class NodeJvm {
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> CACHE_OPTIONS.matcher(option).lookingAt())
                 .forEach(options::add);
-        if (plan.javaOptions().stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
-            options.add("-XX:+UseSerialGC");
-        }
         options.addAll(plan.javaOptions());
+        String extra = System.getenv().getOrDefault("VATLINE_NODE_OPTIONS", "").strip();
+        options.addAll(extra.isEmpty() ? List.of() : List.of(extra.split("\\s+", 0)));
         options.addAll(List.of("-cp", classPath(plan)));
         return options;
     }
