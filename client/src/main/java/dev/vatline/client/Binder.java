@@ -60,6 +60,8 @@ final class Binder {
         for (Draft.Step step : draft.steps) {
             if (step instanceof Draft.Call call) {
                 usable &= survey(targetOf(call));
+            } else if (step instanceof Draft.AwaitRoom room) {
+                usable &= survey(room.reference());
             } else if (step instanceof Draft.Resolve resolve) {
                 usable &= survey(resolve.resolver());
             }
@@ -109,6 +111,11 @@ final class Binder {
                     @Override
                     public void refused(Outcome.Failure failure) {
                         refuse(draft, failure);
+                    }
+
+                    @Override
+                    public void dropped(Outcome.Failure failure) {
+                        draft.breakResults(failure);
                     }
 
                     @Override
@@ -187,6 +194,11 @@ final class Binder {
                 keep(promise, make.promise(), acts);
                 keep(resolver, make.resolver(), acts);
             }
+            case Draft.AwaitRoom(Held reference, Held promise) -> {
+                long name = leases.fresh(Names.Kind.PROMISE);
+                acts.add(new Act.AwaitRoom(reference.claim.kernelName, name));
+                keep(promise, name, acts);
+            }
             case Draft.Offer offer -> {
                 if (offer.label() != null) {
                     acts.add(new Act.Publish(offer.label(), offer.object().claim.kernelName));
@@ -238,6 +250,8 @@ final class Binder {
             if (step instanceof Draft.Call call && call.result() != null) {
                 holdings.unbind(call.result());
                 observed = true;
+            } else if (step instanceof Draft.AwaitRoom room) {
+                holdings.unbind(room.promise());
             } else if (step instanceof Draft.MakePromise(Held promise, Held resolver)) {
                 holdings.unbind(promise);
                 holdings.unbind(resolver);

@@ -159,6 +159,14 @@ public final class Client implements Directory, AutoCloseable {
     }
 
     /**
+     * Resolves when this client has less than half of the cluster's soft limit under way, that is, sent and not yet
+     * delivered. A producer that waits for it now and then is never slowed or cut.
+     */
+    public Promise<Void> room(Remote reference) {
+        return offers.room(reference);
+    }
+
+    /**
      * Sends the calls that a block makes as one request: all are saved, or none. Only the result that the block returns
      * is kept (or the results, if it returns a collection). The others still carry their calls, and their failures, but
      * cannot be used after the block. That makes them cheap: {@code together(() -> bank.via("a").via("b").audit())}

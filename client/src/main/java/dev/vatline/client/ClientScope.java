@@ -166,7 +166,7 @@ final class ClientScope implements Scope {
         return null;
     }
 
-    private Held usable(Handle handle, Caller caller) {
+    Held usable(Handle handle, Caller caller) {
         Held held = own(handle);
         Draft block = held.block;
         if (block != null && block != caller.block) {

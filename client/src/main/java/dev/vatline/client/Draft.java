@@ -32,6 +32,8 @@ final class Draft implements Work {
 
     record MakePromise(Held promise, Held resolver) implements Step {}
 
+    record AwaitRoom(Held reference, Held promise) implements Step {}
+
     /** Makes one of the client's objects known to the kernel, under a label if it has one. */
     record Offer(Held object, @Nullable String label) implements Step {
         @Override
@@ -68,7 +70,7 @@ final class Draft implements Work {
                         case Call call -> call.message.sizeBytes();
                         case Resolve resolve -> resolve.outcome.sizeBytes();
                         case Answer answer -> answer.outcome.sizeBytes();
-                        case MakePromise _, Offer _ -> 0;
+                        case MakePromise _, AwaitRoom _, Offer _ -> 0;
                     };
         }
         return bytes;
@@ -79,6 +81,8 @@ final class Draft implements Work {
         for (Step step : steps) {
             if (step instanceof Call call && call.result != null) {
                 call.result.settle(once == null ? failure : perhapsRunEarlier(failure));
+            } else if (step instanceof AwaitRoom room) {
+                room.promise.settle(failure);
             } else if (step instanceof MakePromise(Held promise, Held resolver)) {
                 promise.settle(failure);
                 resolver.claim.givenUp = true;

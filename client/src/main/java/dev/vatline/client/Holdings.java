@@ -24,6 +24,12 @@ final class Holdings {
     /** No kernel makes a name with this bit. */
     private static final long ALIAS = Long.MIN_VALUE;
 
+    /**
+     * A large heap may see no collection while garbage handles pile up toward the kernel's cap on references. Like the
+     * JDK with direct buffers, the client then asks for one.
+     */
+    private static final int CLAIMS_BETWEEN_COLLECTIONS = 250_000;
+
     private record Debt(Act.Release release, long afterRequest) {}
 
     private final Scope scope;
@@ -32,6 +38,7 @@ final class Holdings {
     private final Map<Long, Held.Claim> claims = new ConcurrentHashMap<>();
     private final AtomicLong aliases = new AtomicLong();
     private final ArrayDeque<Debt> debts = new ArrayDeque<>();
+    private int fewestClaims;
 
     /** @param collecting whether the garbage collector releases handles */
     Holdings(Scope scope, boolean collecting, RandomGenerator random) {
@@ -108,6 +115,11 @@ final class Holdings {
         if (unreachable != null) {
             for (Reference<? extends Held> gone = unreachable.poll(); gone != null; gone = unreachable.poll()) {
                 retire((Held.Claim) gone);
+            }
+            fewestClaims = Math.min(fewestClaims, claims.size());
+            if (claims.size() - fewestClaims >= CLAIMS_BETWEEN_COLLECTIONS) {
+                fewestClaims = claims.size();
+                System.gc();
             }
         }
     }

@@ -81,6 +81,7 @@ final class Inbox {
             return;
         }
         Outcome outcome = told.outcome();
+        promise.claim.request = 0; // The kernel has it, even if it is pacing this client by holding back "saved".
         promise.inside = inside;
         promise.settle(outcome);
         if (!promise.shared) {

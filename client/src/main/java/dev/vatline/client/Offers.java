@@ -76,6 +76,19 @@ final class Offers {
         return deferred.promise();
     }
 
+    Promise<Void> room(Remote reference) {
+        waits.refuseInBlock("room");
+        Handle handle = References.handleOf(reference);
+        if (handle == null) {
+            return Promise.done();
+        }
+        Held promise = scope.holdings.make(Names.Kind.PROMISE);
+        promise.shared = false;
+        Caller caller = scope.caller();
+        scope.submit(new Draft(caller).add(new Draft.AwaitRoom(scope.usable(handle, caller), promise)));
+        return References.promise(promise, Void.class);
+    }
+
     void release(Object reference) {
         waits.refuseInBlock("release");
         Handle handle = References.handleOf(reference);

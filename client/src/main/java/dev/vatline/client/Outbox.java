@@ -20,6 +20,9 @@ final class Outbox {
         /** None of its acts took effect. {@link #finished} follows. */
         void refused(Outcome.Failure failure);
 
+        /** The session ended, and it is known that this request did not run. */
+        default void dropped(Outcome.Failure failure) {}
+
         /** It has been saved or refused. */
         default void finished() {}
     }
@@ -105,6 +108,12 @@ final class Outbox {
                 watchers.remove().then.accept(null);
             }
         }
+    }
+
+    /** The kernel has said exactly which requests it saved, and will take no more. */
+    void dropUnsaved(Outcome.Failure failure) {
+        sent.forEach(entry -> entry.fate.dropped(failure));
+        unsent.forEach(entry -> entry.fate.dropped(failure));
     }
 
     void end(Outcome.Failure reason) {

@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 final class Session implements Line.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
+    private static final String CUT = "ConnectionCut";
+
     /** Acknowledgments and releases wait for other traffic or for the next tick, unless this much has gathered. */
     private static final int LAZY_COUNT = 256;
 
@@ -168,7 +170,7 @@ final class Session implements Line.Owner {
                     return;
                 }
                 case ToClient.Ended(String reason) -> {
-                    end(leaving && outbox.isEmpty() ? Failures.CLOSED : Failures.unknown("SessionEnded", reason));
+                    endedByKernel(reason);
                     return;
                 }
             }
@@ -179,6 +181,17 @@ final class Session implements Line.Owner {
     @Override
     public void rejected(String reason) {
         end(Failures.unknown("ConnectionRefused", reason));
+    }
+
+    private void endedByKernel(String reason) {
+        if (reason.startsWith(CUT + ": ")) {
+            Outcome.Failure cut = Failures.unknown(CUT, reason.substring(CUT.length() + 2));
+            scope.intake.close(cut);
+            outbox.dropUnsaved(cut.asNotRun());
+            end(cut);
+        } else {
+            end(leaving && outbox.isEmpty() ? Failures.CLOSED : Failures.unknown("SessionEnded", reason));
+        }
     }
 
     private void handle(Event event) {

@@ -1,0 +1,73 @@
+package dev.vatline.simulator.client;
+
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
+import static dev.vatline.api.Failure.Certainty.UNKNOWN;
+import static dev.vatline.simulator.client.ClientTestBase.desk;
+import static dev.vatline.simulator.client.ClientTestBase.upTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Settings;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A client floods a promise that another client holds back. */
+class PacingTest {
+    private final World world = World.plan()
+            .seed(3)
+            .settings(Settings.DEFAULT.with(new Caps(64 << 10, 512 << 10, 64 << 20, 16 << 10, 10_000)))
+            .start();
+    private final Client keeper = world.client("west");
+    private final Desk front = desk(keeper, "front", ClientTestBase.WEST);
+    private final Desk sink = desk(keeper, "sink", ClientTestBase.SOUTH);
+    private final Deferred<Desk> gate = keeper.newPromise();
+    private final Client client = world.clientProcess("flood", "east", options -> options.withUnsavedBytes(16 << 10))
+            .client();
+
+    private Desk heldBack() {
+        keeper.await(front.setNext(gate.promise().as(Desk.class)));
+        return client.await(client.lookup("front", Desk.class)).next();
+    }
+
+    @Test
+    void aFloodIsSlowedAndHasRoomAgainOnceItDrains() {
+        Desk held = heldBack();
+        long startNanos = world.nowNanos();
+        upTo(2000).forEach(held::tell);
+        Promise<Void> room = client.room(held);
+        world.run(Duration.ofSeconds(1));
+        assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isGreaterThan(Duration.ofSeconds(5));
+        assertThat(room.isSettled()).isFalse();
+
+        gate.resolver().resolve(sink);
+
+        client.await(room);
+        assertThat(client.await(held.notes())).isEqualTo(upTo(2000));
+    }
+
+    @Test
+    void aCutSaysExactlyWhichCallsWillNotRun() {
+        Desk held = heldBack();
+        List<Promise<Integer>> results = new ArrayList<>();
+        upTo(6000).forEach(number -> results.add(held.note(number)));
+        assertThat(world.await(client.ended()).type()).isEqualTo("ConnectionCut");
+        List<Failure.Certainty> fates = results.stream()
+                .map(result -> result.failure().orElseThrow().certainty())
+                .toList();
+        int saved = fates.indexOf(NOT_RUN);
+
+        gate.resolver().resolve(sink);
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(fates.subList(0, saved)).isNotEmpty().containsOnly(UNKNOWN);
+        assertThat(fates.subList(saved, fates.size())).containsOnly(NOT_RUN);
+        assertThat(keeper.await(sink.notes())).isEqualTo(upTo(saved));
+    }
+}
