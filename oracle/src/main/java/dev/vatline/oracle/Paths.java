@@ -61,7 +61,7 @@ final class Paths {
         return stops.getLast();
     }
 
-    /** The first stop of anything that is sent on a promise which has a resolution. */
+    /** The first stop of anything that is sent on an object, or on a promise which has a resolution. */
     int homeOf(Ref promise) {
         Event.Sent call = facts.callsByResult.get(promise);
         return call == null

@@ -82,7 +82,7 @@ public final class Punctuality {
         List<Copy> held = copies.computeIfAbsent(new Holding(step.vat(), promise), _ -> new ArrayList<>());
         held.add(new Copy(here.millis(), fromAfar ? new Stop(paths.homeOf(promise), here.millis()) : here));
         Ref object = chain.object();
-        boolean mayHearOtherwise = held.size() > 1 || step.vat().equals(facts.makers.get(object));
+        boolean mayHearOtherwise = held.size() > 1 || (object != null && paths.homeOf(object) == here.machine());
         if (object != null
                 && mayHearOtherwise
                 && firstCalledMillis.getOrDefault(promise, Long.MAX_VALUE) <= here.millis()) {

@@ -61,6 +61,9 @@ public final class SimCommand implements Callable<Integer> {
         require(threads >= 1 && threads <= 1024, "--threads must be from 1 to 1024");
         require(nodes == null || (nodes >= 1 && nodes <= MOST_NODES), "--nodes must be from 1 to " + MOST_NODES);
         require(!story || runs == 1, "--story needs --runs 1");
+        // Simulated nodes complain of every fault, and their lines could not be told apart.
+        System.setProperty("org.slf4j.simpleLogger.log.dev.vatline", "off");
+        System.setProperty("org.slf4j.simpleLogger.log.io.microraft", "off");
         PrintWriter out = spec.commandLine().getOut();
         OptionalInt size = nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes);
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(Setting.of(each, size)), this::showProgress);
