@@ -77,7 +77,7 @@ final class Deliveries {
                     caller,
                     call.event.call(),
                     target == null
-                            ? Failures.notRun("NoSuchObject", "the process that exported this object has ended")
+                            ? Failures.EXPORTER_ENDED
                             : target.type().dispatch(target.object(), call.event.message(), scope));
         } finally {
             caller.call = outer;

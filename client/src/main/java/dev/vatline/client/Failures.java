@@ -12,6 +12,11 @@ final class Failures {
     static final Outcome.Failure NOT_KEPT =
             unknown("NotKept", "this result was made in a block of calls that did not return it");
     static final Outcome.Failure BLOCK_THREW = notRun("NotSent", "its block of calls threw, and nothing was sent");
+
+    /** That process may have run the call before it could answer. */
+    static final Outcome.Failure EXPORTER_ENDED =
+            unknown("NoSuchObject", "the process that exported this object has ended");
+
     static final Outcome.Failure CLOSED = unknown("ClientClosed", "the client was closed");
 
     private Failures() {}

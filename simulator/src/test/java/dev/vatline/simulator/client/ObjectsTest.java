@@ -98,6 +98,17 @@ class ObjectsTest extends ClientTestBase {
     }
 
     @Test
+    void anUnansweredCallOnAnObjectWithNoLabelHasAnUnknownOutcomeAfterARestart() {
+        client.await(clientsDesk.listen(_ -> client.promise(new CompletableFuture<>())));
+        Promise<Long> answer = desk.announce(1);
+        world.run(Duration.ofSeconds(1));
+
+        process.restart();
+
+        assertFails(() -> operator.await(answer), UNKNOWN, "NoSuchObject");
+    }
+
+    @Test
     void aStandbyInAnotherRegionTakesTheSessionOver() {
         client.await(clientsDesk.listen(client.publish("listener", Desk.Listener.class, _ -> Promise.of(1L))));
         Promise<Long> outstanding = clientsDesk.pending();
