@@ -24,4 +24,19 @@
       <artifactId>vatline-oracle</artifactId>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- For the script "fuzz". The normal build runs the same targets without the fuzzer. -->
+    <profile>
+      <id>fuzz</id>
+      <dependencies>
+        <dependency>
+          <groupId>com.code-intelligence</groupId>
+          <artifactId>jazzer</artifactId>
+          <version>0.30.0</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

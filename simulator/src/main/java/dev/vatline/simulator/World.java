@@ -4,6 +4,7 @@ import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.node.admin.AdminClient;
@@ -15,8 +16,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -245,11 +248,17 @@ public final class World {
     /** {@linkplain #settle Settles}, and fails if any kernel has an entry for a promise, or a message that waits. */
     public void assertTablesEmpty() {
         settle();
+        Map<Integer, Rows> rows = new TreeMap<>();
         for (int id : kernelIds()) {
+            rows.put(id, rows(id));
             Census census = kernel(id).census();
             if (census.promiseEntries() != 0 || census.anomalies() != 0) {
                 throw failure("the tables of kernel " + id + " are not empty: " + census);
             }
+        }
+        List<String> miscounts = Recount.check(rows);
+        if (!miscounts.isEmpty()) {
+            throw failure("the kernels have miscounted references: " + miscounts);
         }
     }
 

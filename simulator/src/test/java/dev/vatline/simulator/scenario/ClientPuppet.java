@@ -47,6 +47,11 @@ final class ClientPuppet implements Thing, Turn.Place {
     }
 
     @Override
+    public void soon(int script) {
+        var _ = client.saved().thenRun(() -> tell(script, List.of()));
+    }
+
+    @Override
     public void release(Object reference) {
         client.release(reference);
     }

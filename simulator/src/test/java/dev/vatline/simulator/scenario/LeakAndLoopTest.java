@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Refusal;
 import dev.vatline.kernel.Census;
+import dev.vatline.simulator.Heap;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,13 +106,13 @@ class LeakAndLoopTest extends Scenario {
         pass(turns / 5, receive);
         Census early = stage.world().census();
         long earlyRows = stage.rowCount();
-        long earlyHeapBytes = liveHeapBytes();
+        long earlyHeapBytes = Heap.liveBytes();
         pass(turns - turns / 5, receive);
 
         assertThat(received[0]).isEqualTo(turns * PASSES_PER_TURN);
         assertThat(stage.world().census()).isEqualTo(early);
         assertThat(stage.rowCount()).isEqualTo(earlyRows);
-        assertThat(liveHeapBytes() - earlyHeapBytes).isLessThan(8 << 20);
+        assertThat(Heap.liveBytes() - earlyHeapBytes).isLessThan(8 << 20);
     }
 
     private void pass(int turns, Turn.Script receive) {
@@ -125,11 +125,6 @@ class LeakAndLoopTest extends Scenario {
             a.does(burst);
         }
         stage.world().settle();
-    }
-
-    private static long liveHeapBytes() {
-        System.gc();
-        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.vatline.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.kernel.Caps;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,7 +27,7 @@ abstract class Scenario {
 
     @BeforeEach
     void setTheStage() {
-        stage = new Stage(layout);
+        stage = new Stage(layout, caps());
         a = stage.actor("A");
         b = stage.actor("B");
         c = stage.actor("C");
@@ -37,6 +38,11 @@ abstract class Scenario {
     @AfterEach
     void tablesEndEmpty() {
         stage.strike();
+    }
+
+    /** A soft limit this low has every call counted, so that a count which is never taken back shows. */
+    Caps caps() {
+        return new Caps(512 << 10, 1L << 30, 1L << 30, 64 << 10, 1_000_000);
     }
 
     List<String> heardBy(String object) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Refusal;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Backlog;
+import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -45,7 +48,7 @@ final class Stage {
     private final Census bare;
     private boolean isTogether;
 
-    Stage(Layout layout) {
+    Stage(Layout layout, Caps caps) {
         CURRENT.set(this);
         world = World.plan()
                 .regions("A", "B", "C", "D", "E", DIRECTOR)
@@ -53,6 +56,7 @@ final class Stage {
                 .replicas(1)
                 .delays(CLIENT_TO_NODE, HOP)
                 .instantDisks()
+                .settings(Settings.DEFAULT.with(caps))
                 .logTuning(SHORT_LOGS)
                 .start();
         diary = new Diary(world);
@@ -142,6 +146,21 @@ final class Stage {
         return total;
     }
 
+    /** What the actor's fullest connection has not heard to be delivered. */
+    long backlogBytes(Actor actor) {
+        return world.kernel(actor.kernel()).backlogs(100).stream()
+                .filter(backlog -> actor.isClient()
+                        ? backlog.kernel() == Backlog.ALL_KERNELS
+                        : backlog.source().equals(actor.name()))
+                .mapToLong(Backlog::undeliveredBytes)
+                .max()
+                .orElse(0);
+    }
+
+    Client clientOf(Actor actor) {
+        return clients.get(actor.name());
+    }
+
     /** How many rows all kernels have. */
     long rowCount() {
         return world.kernelIds().stream()
@@ -164,6 +183,9 @@ final class Stage {
                 .usingRecursiveComparison()
                 .ignoringFields("failures")
                 .isEqualTo(bare);
+        assertThat(world.kernelIds())
+                .flatMap(id -> world.kernel(id).backlogs(1))
+                .isEmpty();
         CURRENT.remove();
     }
 

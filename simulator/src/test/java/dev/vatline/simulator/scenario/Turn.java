@@ -27,6 +27,8 @@ final class Turn {
 
         void when(Thing promise, int script);
 
+        void soon(int script);
+
         /** A vat lets go of what it does not save. A client must say so. */
         default void release(Object reference) {}
     }
@@ -97,6 +99,11 @@ final class Turn {
     /** Runs a script, with the promise as its argument, once the promise has settled. */
     void when(Ref promise, Script script) {
         place.when(promise.thing(), Stage.current().number(script));
+    }
+
+    /** Runs a script in a later turn, as soon as the object is allowed to go on. */
+    void later(Script script) {
+        place.soon(Stage.current().number(script));
     }
 
     /** Writes in the stage's diary, under this object's label. */

@@ -35,6 +35,16 @@ final class VatPuppet extends Durable<Continuations> implements Thing, Continuat
     }
 
     @Override
+    public void proceed(int script) {
+        tell(script, List.of());
+    }
+
+    @Override
+    public void soon(int script) {
+        later().proceed(script);
+    }
+
+    @Override
     public Thing newObject(String label) {
         return export(Thing.class, new VatPuppet(label));
     }

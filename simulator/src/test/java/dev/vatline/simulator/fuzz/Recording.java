@@ -1,0 +1,141 @@
+package dev.vatline.simulator.fuzz;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.kernel.store.Rows;
+import dev.vatline.log.LogTuning;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.bank.Account;
+import dev.vatline.simulator.bank.Ledger;
+import dev.vatline.simulator.network.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Real traffic for the fuzzer to start from: kernel 0 at one moment, and what it was sent next. */
+final class Recording {
+    static final List<String> REGIONS = List.of("east", "west", "south");
+
+    /** The sender of an {@link Arrival} that is not another kernel. */
+    static final int CLIENT = 0;
+
+    record Arrival(int sender, byte[] packet) {}
+
+    private final World world = World.plan()
+            .nodesPerRegion(1)
+            .spreadReplicas()
+            .logTuning(LogTuning.TINY)
+            .start();
+    private final Map<String, byte[]> packetsByForm = new LinkedHashMap<>();
+    private final List<Arrival> arrivals = new ArrayList<>();
+    private final List<Rows.Row> rows;
+    private final long wallMillis;
+
+    /** The work is done by a client of kernel 0, or by one of another kernel. */
+    Recording(boolean isOwnClient) {
+        Client west = world.client("west");
+        Account home = open(west, "home", 0);
+        Account away = open(west, "away", 1);
+        Deferred<Account> waiting = west.newPromise();
+        home.pay(waiting.promise().as(Account.class), 1);
+        world.settle();
+        rows = world.allRows(0);
+        wallMillis = world.now().toEpochMilli();
+
+        world.network().tap(this::record);
+        Client teller = world.clientProcess("teller", "east", options -> options.onKernel(isOwnClient ? 0 : 1))
+                .client();
+        work(teller);
+        away.order(home, waiting.promise().as(Account.class), 1);
+        waiting.resolver().resolve(home);
+        west.close();
+        teller.close();
+        world.await(world.operator("east").ask(new AdminRequest.Status()));
+        world.node("south-0").destroy();
+        world.heal();
+        world.settle();
+    }
+
+    /** Packets of every layer, one of each first byte and length. */
+    List<byte[]> packets() {
+        return List.copyOf(packetsByForm.values());
+    }
+
+    List<Arrival> arrivals() {
+        return arrivals;
+    }
+
+    List<Rows.Row> rows() {
+        return rows;
+    }
+
+    long wallMillis() {
+        return wallMillis;
+    }
+
+    private void work(Client client) {
+        Account home = client.lookup("home", Account.class);
+        Account fresh = open(client, "of kernel " + client.kernel(), 0);
+        Deferred<Account> later = client.newPromise();
+        Account payee = later.promise().as(Account.class);
+        payee.deposit(1);
+        Promise<Long> paid = fresh.order(home, payee, 2);
+        client.once("key", () -> home.pay(fresh, 5_000));
+        home.payEvery(Duration.ofDays(30), client.lookup("nobody", Account.class), 1);
+        world.settle();
+        later.resolver().resolve(fresh);
+        payee.deposit(3);
+        client.await(paid);
+        client.release(payee);
+        client.await(client.end("of kernel " + client.kernel()));
+    }
+
+    private static Account open(Client client, String name, int kernel) {
+        return client.await(client.create(
+                name, Account.class, Blueprint.of(Ledger.class, 100L).onKernel(kernel)));
+    }
+
+    private void record(Host from, Host to, byte[] packet) {
+        keep(packet);
+        if (!isNode(to)) {
+            switch (FromNode.decode(packet)) {
+                case FromNode.Packet inner -> keep(inner.bytes());
+                case FromNode.Administered inner -> keep(inner.reply());
+                default -> {}
+            }
+        } else if (!isNode(from)) {
+            switch (ToNode.decode(packet)) {
+                case ToNode.Packet inner
+                when from.name().equals("teller")
+                        && to.equals(world.nodes().getFirst().host()) ->
+                    arrivals.add(new Arrival(CLIENT, inner.bytes()));
+                case ToNode.Administer inner -> keep(inner.request());
+                default -> {}
+            }
+        } else {
+            switch (PeerMessage.decode(packet)) {
+                case PeerMessage.LinkPacket link
+                when link.group() == 0 && !link.isCopy() -> arrivals.add(new Arrival(link.from(), link.packet()));
+                case PeerMessage.Replication inner -> keep(inner.packet());
+                case PeerMessage.CharterCopy inner -> keep(inner.charter());
+                default -> {}
+            }
+        }
+    }
+
+    private boolean isNode(Host host) {
+        return world.nodes().stream().anyMatch(node -> node.host().equals(host));
+    }
+
+    private void keep(byte[] packet) {
+        packetsByForm.putIfAbsent(packet[0] + " " + packet.length, packet);
+    }
+}

@@ -1,0 +1,127 @@
+package dev.vatline.simulator.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.vatline.kernel.Backlog;
+import dev.vatline.kernel.Caps;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import dev.vatline.simulator.overload.Flooder.Flood;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Attempts to get round the overload rules, or to make others pay for a flood. */
+class FloodTest {
+    private static final Caps SMALL = new Caps(16 << 10, 256 << 10, 1 << 20, 16 << 10, 1_000_000);
+
+    /** Small calls are only sampled. No route, and no size of turn, may escape the sample. */
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 1000", "1, 1", "1, 1000"})
+    void smallCallsAreCountedAboutRight(int damKernel, int perTurn) {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder keeper = works.pumpOn(damKernel);
+        int count = 30_000;
+
+        works.client.await(works.pumpOn(0).flood(keeper.dam(), new Flood(count, 100, perTurn)));
+
+        assertThat(works.backlogs(0).getFirst().undeliveredBytes()).isCloseTo(count * 240L, withinPercentage(20));
+    }
+
+    @Test
+    void aVatThatIsCutLeavesItsNeighboursAndItsOtherConnectionsAlone() {
+        Waterworks works = new Waterworks(SMALL);
+        Flooder pump = works.pumpOn(0);
+        Flooder neighbour = works.pumpOn(0);
+        Sink sameKernel = works.sinkOn(1);
+        Sink otherKernel = works.sinkOn(2);
+
+        works.client.await(pump.flood(works.pumpOn(1).dam(), new Flood(500, 1_000, 10)));
+
+        assertThat(works.backlogs(0)).filteredOn(Backlog::isCut).hasSize(1);
+        assertThat(works.client.await(neighbour.ask(sameKernel))).isZero();
+        assertThat(works.client.await(pump.ask(otherKernel))).isZero();
+    }
+
+    /** Pacing acts between turns, so only the cap can stop this. */
+    @Test
+    void oneHugeTurnIsCutAtTheCap() {
+        Waterworks works = new Waterworks(SMALL);
+        Flooder pump = works.pumpOn(0);
+        Sink sink = works.sinkOn(1);
+
+        works.client.await(pump.flood(sink, new Flood(5_000, 1_000, 5_000)));
+
+        works.assertDrained();
+        assertThat(works.assertAccountedFor(pump, sink, 5_000)).isBetween(200, 256);
+    }
+
+    /** Each of many vats stays under its own cap, and together they would fill the disk. */
+    @Test
+    void manyVatsTogetherAreCutAtTheCapOfTheirLink() {
+        Waterworks works = new Waterworks(SMALL);
+        List<Flooder> pumps = new ArrayList<>();
+        List<Sink> sinks = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            pumps.add(works.pumpOn(0));
+            sinks.add(works.sinkOn(1));
+        }
+        Cut cut = works.world.isolate("west");
+
+        for (int i = 0; i < 20; i++) {
+            pumps.get(i).flood(sinks.get(i), new Flood(150, 1_000, 5));
+        }
+        works.world.run(Duration.ofSeconds(30));
+        cut.mend();
+
+        works.assertDrained();
+        int taken = 0;
+        for (int i = 0; i < 20; i++) {
+            taken += works.assertAccountedFor(pumps.get(i), sinks.get(i), 150);
+        }
+        assertThat(taken).isBetween(900, 1_100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"vat 0", "vat 1", "vat 2"})
+    void endingTheSourceTheHolderOrTheTargetOfAFloodLeavesNothing(String ended) {
+        Waterworks works = new Waterworks(SMALL);
+        Flooder pump = works.pumpOn(0);
+        Flooder keeper = works.pumpOn(1);
+        Sink sink = works.sinkOn(2);
+        pump.flood(keeper.dam(), new Flood(200, 1_000, 5));
+        works.world.run(Duration.ofSeconds(3));
+        assertThat(works.backlogs(0)).anyMatch(Backlog::isPaced);
+
+        works.client.await(works.client.end(ended));
+        keeper.open(sink);
+
+        works.assertDrained();
+    }
+
+    @Test
+    void aClientThatFloodsIsMadeToWaitAndLosesNothing() {
+        Waterworks works = new Waterworks(new Caps(16 << 10, 1 << 20, 1 << 20, 16 << 10, 1_000_000));
+        Flooder keeper = works.pumpOn(1);
+        Sink sink = works.sinkOn(2);
+        var client = works.world
+                .clientProcess("flooder", "east", options -> options.withUnsavedBytes(8 << 10))
+                .client();
+        Sink dam = client.lookup("vat 0", Flooder.class).dam();
+
+        long startNanos = works.world.nowNanos();
+        for (int number = 1; number <= 300; number++) {
+            dam.take(number, new byte[1_000]);
+        }
+        Duration waited = Duration.ofNanos(works.world.nowNanos() - startNanos);
+        keeper.open(sink);
+
+        assertThat(waited).isBetween(Duration.ofSeconds(15), Duration.ofSeconds(22));
+        works.assertDrained();
+        assertThat(works.client.await(sink.taken())).isEqualTo(300);
+    }
+}

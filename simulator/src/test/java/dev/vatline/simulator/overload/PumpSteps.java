@@ -1,0 +1,11 @@
+package dev.vatline.simulator.overload;
+
+import dev.vatline.api.Promise;
+
+interface PumpSteps {
+    Promise<Void> pump(Sink target, Flooder.Flood flood);
+
+    void count(Promise<Void> result);
+
+    void release(Flooder keeper, Sink beyond);
+}
