@@ -40,8 +40,6 @@ final class NodeJvm {
                 .filter(option -> CACHE_OPTIONS.matcher(option).lookingAt())
                 .forEach(options::add);
         options.addAll(plan.javaOptions());
-        String extra = System.getenv().getOrDefault("VATLINE_NODE_OPTIONS", "").strip();
-        options.addAll(extra.isEmpty() ? List.of() : List.of(extra.split("\\s+", 0)));
         options.addAll(List.of("-cp", classPath(plan)));
         return options;
     }

@@ -59,7 +59,7 @@ public final class Chaos {
     }
 
     /** Starts a cluster, and applies faults until the time is up and each kind has been applied once. */
-    public ChaosReport onLocalCluster(ClusterPlan plan, List<FaultKind> kinds)
+    public ChaosReport onLocalCluster(ClusterPlan plan, List<FaultKind> kinds, Duration longestFault)
             throws IOException, InterruptedException {
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster =
@@ -73,7 +73,7 @@ public final class Chaos {
                 Fault fault = faults.next();
                 faultsBegun++;
                 try {
-                    outcomes.add(nemesis.apply(fault));
+                    outcomes.add(nemesis.apply(fault, longestFault));
                 } catch (IllegalStateException failure) {
                     complain("no recovery from \"%s\" (%s): %s"
                             .formatted(fault.form(), fault.victim(), failure.getMessage()));

@@ -42,6 +42,12 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--seconds", paramLabel = "N", description = "It runs longer if a fault has not had its turn.")
     private int seconds = 60;
 
+    @Option(
+            names = "--hold",
+            paramLabel = "SECONDS",
+            description = "A fault lasts from an eighth of this to all of it.")
+    private int holdSeconds = 4;
+
     @Option(names = "--seed", paramLabel = "N", description = "Fixes the faults and the jobs. Default: random")
     private @Nullable Long seed;
 
@@ -72,8 +78,11 @@ public final class ChaosCommand implements Callable<Integer> {
         if (running && (nodes != null || faults != null || spread)) {
             throw new IllegalArgumentException("--nodes, --faults and --spread do not apply to a running cluster");
         }
-        if (seconds < 1 || !(jobsPerSecond > 0 && jobsPerSecond <= 1e6) || (nodes != null && nodes < 3)) {
-            throw new IllegalArgumentException("--seconds and --rate must be positive, and --nodes at least 3");
+        if (seconds < 1
+                || holdSeconds < 1
+                || !(jobsPerSecond > 0 && jobsPerSecond <= 1e6)
+                || (nodes != null && nodes < 3)) {
+            throw new IllegalArgumentException("--seconds, --hold and --rate must be positive, and --nodes at least 3");
         }
         List<FaultKind> kinds = faults == null
                 ? List.of(FaultKind.values())
@@ -89,7 +98,9 @@ public final class ChaosCommand implements Callable<Integer> {
             ChaosReport report = running
                     ? chaos.onRunningCluster(cluster.clientOptions())
                     : chaos.onLocalCluster(
-                            ClusterPlan.of(nodes == null ? USUAL_NODES : nodes).spread(spread), kinds);
+                            ClusterPlan.of(nodes == null ? USUAL_NODES : nodes).spread(spread),
+                            kinds,
+                            Duration.ofSeconds(holdSeconds));
             print(report);
             return report.violations() == 0 ? 0 : 1;
         }

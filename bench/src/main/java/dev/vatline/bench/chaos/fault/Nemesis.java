@@ -17,8 +17,7 @@ public final class Nemesis {
     public record Outcome(String form, long heldMillis, long recoveryMillis, double worstOverFloorMillis) {}
 
     private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(60);
-    private static final long SHORTEST_MILLIS = 500;
-    private static final long LONGEST_MILLIS = 4_000;
+    private static final long CALM_MILLIS = 500;
     private static final long POLL_MILLIS = 20;
 
     private final LocalCluster cluster;
@@ -34,10 +33,10 @@ public final class Nemesis {
     }
 
     /** Throws if the cluster does not recover, or a node ends that was not told to. */
-    public Outcome apply(Fault fault) throws InterruptedException {
+    public Outcome apply(Fault fault, Duration longest) throws InterruptedException {
         fault.prelude().run();
-        Thread.sleep(random.nextLong(SHORTEST_MILLIS, 3 * SHORTEST_MILLIS));
-        long heldMillis = random.nextLong(SHORTEST_MILLIS, LONGEST_MILLIS);
+        Thread.sleep(random.nextLong(CALM_MILLIS, 3 * CALM_MILLIS));
+        long heldMillis = random.nextLong(longest.toMillis() / 8, longest.toMillis() + 1);
         progress.accept("%s (%s) for %d ms".formatted(fault.form(), fault.victim(), heldMillis));
         long beginNanos = System.nanoTime();
         fault.begin().run();
