@@ -43,6 +43,7 @@ class CrashAtEveryWriteTest {
     private static boolean payAcrossACrash(Layout layout, int replicas, int write, int seed, Set<Long> credits) {
         World world = World.plan()
                 .seed(seed)
+                .syncTimes(Duration.ZERO, seed % 2 == 0 ? Duration.ZERO : Duration.ofMillis(1))
                 .regions("east", "west")
                 .nodesPerRegion(replicas)
                 .replicas(replicas)
