@@ -95,10 +95,15 @@ public final class Meter {
         }
     }
 
-    /** Follows a call that may have allocated a lot. */
-    public void called() {
+    /** Follows a call that may have been slow, but that allocates little. */
+    public void calledSmall() {
         untilCheck -= JDK_CALL_WEIGHT;
         step();
+    }
+
+    /** Follows a call that may have allocated a lot. */
+    public void called() {
+        calledSmall();
         reserveBytes(0);
     }
 

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.program;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -18,7 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Rewrites one method to call the {@link Meter}: on entry and return, before each backward jump, in each exception
- * handler, before each array and each JDK call that takes a size, and after each other JDK call.
+ * handler, before each array and each JDK call that takes a size, and after each other JDK call and each
+ * string concatenation.
  */
 final class Metering implements CodeTransform {
     private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
@@ -28,6 +30,12 @@ final class Metering implements CodeTransform {
     /** Their methods take a short, fixed time and allocate next to nothing. */
     private static final Set<String> CHEAP =
             AllowList.words("java/lang/", "Boolean Byte Character Double Enum Float Integer Long Math Record Short");
+
+    /** Each adds at most one element to something, so the periodic check of memory is soon enough. */
+    private static final Set<String> SMALL = AllowList.words("", """
+            add charAt compareTo contains containsKey equals getKey getOrDefault getValue hasNext hashCode isEmpty iterator
+            length merge next put remove size
+            """);
 
     private final CodeAttribute code;
     private final boolean isInitializer;
@@ -91,7 +99,9 @@ final class Metering implements CodeTransform {
             case NewReferenceArrayInstruction _ -> newArray(1, Long.BYTES, element, out);
             case NewMultiArrayInstruction array -> newArray(array.dimensions(), Long.BYTES, element, out);
             case InvokeInstruction invocation -> invoke(invocation, out);
-            case InvokeDynamicInstruction _ -> call(out.with(element).aload(meterSlot), "called");
+            case InvokeDynamicInstruction dynamic
+            when dynamic.typeSymbol().returnType().equals(CD_String) ->
+                call(out.with(element).aload(meterSlot), "called");
             case FieldInstruction field -> access(field, out);
             default -> out.with(element);
         }
@@ -150,7 +160,9 @@ final class Metering implements CodeTransform {
             ClassDesc stream = invocation.typeSymbol().returnType();
             out.invokestatic(METER, "watch", MethodTypeDesc.of(stream, stream));
         } else if ((AllowList.isReserved(owner) && !CHEAP.contains(owner)) || owner.startsWith("[")) {
-            call(out.aload(meterSlot), "called");
+            boolean isSmall = owner.startsWith("java/")
+                    && SMALL.contains(invocation.name().stringValue());
+            call(out.aload(meterSlot), isSmall ? "calledSmall" : "called");
         }
     }
 

@@ -112,6 +112,7 @@ class IsolationTest {
             java.util.regex.Pattern.compile("(.*a){20}b").matcher("a".repeat(80)).find(); | | it ran for more than
             "x".repeat(30_000).replace("x", "y".repeat(30_000));                        |  | it allocated more than
             String.join("", Collections.nCopies(30_000, "y".repeat(30_000)));           |  | it allocated more than
+            var all = new ArrayList<Object>(); while (count > 0) all.add(new Object());  |  | it allocated more than
             BigInteger.TEN.pow(500_000_000);                                            |  | asked for a number
             BigDecimal.ONE.setScale(900_000_000);                                       |  | asked for a number
             """)

@@ -1,0 +1,45 @@
+# Values: our own shapes on Jackson's CBOR streams
+
+**Problem.** Every turn reads a message and an object's fields, and writes the fields and a result. The target was a few
+microseconds. The same types must also be compared between two versions of a program, and come from clients that may send
+anything.
+
+**Options.**
+
+- *Jackson's data binding.* Not built or timed. It would have needed its coercions turned off one by one, a per-call
+  context for references, a list of types that it must never construct, and a second walk of the types for upgrades.
+- *A sealed `Shape` for each declared type, on Jackson's streaming CBOR.* Chosen. Writing goes by the objects themselves,
+  so a resolver or a JSON argument needs no declared type. Reading goes by shape. The upgrade check walks the same shapes,
+  so it cannot disagree with the reader about what a type contains.
+- *Keeping objects in memory between turns.* Not built. A turn that throws would have to restore them, and the kernel would
+  have to say when a batch was lost. Loading from the saved bytes each time makes "a failed turn leaves no trace" true by
+  construction, and it turned out to be cheap enough.
+
+**Measured** with `TurnCost` (processor time, median of seven rounds, three runs on a busy 32-core machine):
+
+| Turn | Time | Allocated |
+|---|---|---|
+| Increment, 100-byte payload | 805 to 925 ns | 3.1 to 3.2 kB |
+| Send, and save a continuation | 1,113 to 1,244 ns | 4.3 to 4.4 kB |
+| Refusal | 486 to 540 ns | 2.3 to 2.4 kB |
+
+That met the target at the first try, so nothing was tuned. A turn makes two parsers and two generators; a CBOR reader of
+our own is the next thing to try if the garbage shows in a profile.
+
+**What the first version got wrong.** These were found by reading it again, not by a failure.
+
+- A limit of 16 MiB did not bound memory. One byte is an empty list, which is read as an object, so a legal message could
+  become 16 million of them. Values now have at most a million items, counted on both sides so that what can be written can
+  be read.
+- A page of 10,000 rows did not bound memory either. Scans now fetch in batches sized by the rows seen, and a page ends at
+  4 MiB.
+- `Map<K, V> byDay = new TreeMap<>()` sorted in its first turn and silently stopped in its second, since a field comes back as
+  its declared type. Saving it is now an error.
+
+**Equality of references.** Replacing a settled promise by its object when a field is loaded looked friendlier. But a key
+in a set or a table would then change between turns, and rows would be lost. A reference is equal to what has the same
+name, for ever.
+
+**A step's result is named lazily.** If every step had a promise, a failure that nobody waited for would reject that promise
+and vanish. A step gets one only when its result is used, and a step that returns the next step hands its resolver on. A
+loop of 20,000 steps uses one promise.
