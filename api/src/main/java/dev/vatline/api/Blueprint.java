@@ -29,8 +29,7 @@ public record Blueprint(
     }
 
     public static Blueprint of(Class<? extends Durable<?>> type, @Nullable Object... arguments) {
-        SavedAs savedAs = type.getAnnotation(SavedAs.class);
-        return of(savedAs == null ? type.getName() : savedAs.value(), arguments);
+        return of(type.getName(), arguments);
     }
 
     /** For a creator that does not have the class. */

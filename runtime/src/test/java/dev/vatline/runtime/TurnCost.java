@@ -4,7 +4,6 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
-import dev.vatline.api.SavedAs;
 import dev.vatline.kernel.turn.Value;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.value.Values;
@@ -32,7 +31,6 @@ public final class TurnCost {
         void counted(Promise<Long> count);
     }
 
-    @SavedAs("Tally")
     static final class Tally extends Durable<CounterSteps> implements Counter, CounterSteps {
         private long count;
 

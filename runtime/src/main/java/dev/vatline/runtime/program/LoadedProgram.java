@@ -59,11 +59,21 @@ public final class LoadedProgram implements Code {
     @Override
     public Class<?> durableClass(String savedName) {
         ObjectType type = durableTypes.get(savedName);
-        if (type == null) {
-            throw ValueException.unsupported("the program has no durable class " + Values.quote(savedName) + "; it has "
-                    + durableTypes.keySet());
+        if (type != null) {
+            return type.type();
         }
-        return type.type();
+        // A new vat's blueprint can give a renamed class's present name.
+        return durableTypes.values().stream()
+                .map(ObjectType::type)
+                .filter(durable -> durable.getName().equals(savedName))
+                .findFirst()
+                .orElseThrow(() -> ValueException.unsupported("the program has no durable class "
+                        + Values.quote(savedName) + "; it has " + durableTypes.keySet()));
+    }
+
+    @Override
+    public String savedName(ObjectType type) {
+        return type.savedName();
     }
 
     @Override

@@ -15,6 +15,14 @@ public interface Code {
      */
     Class<?> durableClass(String savedName);
 
+    /**
+     * The name under which an object's class is saved. A class path cannot be searched for {@link SavedAs}, so there it
+     * is the class's own.
+     */
+    default String savedName(ObjectType type) {
+        return type.type().getName();
+    }
+
     /** Starts a new budget. Loading an object has one, and its method another, so a large object can still run. */
     default void startBudget() {}
 

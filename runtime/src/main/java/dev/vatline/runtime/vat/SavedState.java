@@ -37,9 +37,9 @@ public final class SavedState {
         });
     }
 
-    static Value write(LiveObject object, Scope scope) {
+    static Value write(LiveObject object, Code code, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(object.type().savedName(), object.chosenInterface(), out);
+            writeHeader(code.savedName(object.type()), object.chosenInterface(), out);
             out.startFields();
             for (ObjectType.Slot slot : object.type().slots().values()) {
                 try {

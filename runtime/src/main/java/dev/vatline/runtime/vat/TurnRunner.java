@@ -86,7 +86,7 @@ public final class TurnRunner {
             LiveObject object = new LiveObject(delivery.object(), ObjectType.of(type), null);
             object.restore(scope);
             prepare.accept(type.cast(object.instance()));
-            return deliver(object, SavedState.write(object, scope));
+            return deliver(object, SavedState.write(object, code, scope));
         });
     }
 
@@ -126,7 +126,7 @@ public final class TurnRunner {
             finishStep(result, state);
         } else {
             outcome = Outcomes.of(result, scope);
-            scope.saveObjects(state);
+            scope.saveObjects(state, code);
         }
         code.checkBudget();
         return new Turn(scope.finish(), resolver == Names.NONE && delivery.isContinuation() ? left(result) : outcome);
@@ -138,7 +138,7 @@ public final class TurnRunner {
             scope.resolve(scope.handle(resolver), Outcomes.of(result, scope));
         }
         // Saving a field can be the first use of the next step's result, so that is decided afterwards.
-        scope.saveObjects(state);
+        scope.saveObjects(state, code);
         if (next != null && resolver != Names.NONE) {
             if (next.isResultUsed()) {
                 scope.resolve(scope.handle(resolver), new Outcome.Reference(next.name()));

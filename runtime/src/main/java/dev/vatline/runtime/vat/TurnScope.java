@@ -185,14 +185,14 @@ public final class TurnScope implements Scope {
     }
 
     /** Saves the turn's object, and those that it made. Saving one can bring in more. */
-    void saveObjects(Value stateBefore) {
+    void saveObjects(Value stateBefore, Code code) {
         LiveObject object = Objects.requireNonNull(own);
-        Value state = SavedState.write(object, this);
+        Value state = SavedState.write(object, code, this);
         if (!state.equals(stateBefore)) {
             add(new Act.Save(object.name(), state), state.sizeBytes());
         }
         for (int i = 0; i < made.size(); i++) {
-            Value first = SavedState.write(made.get(i), this);
+            Value first = SavedState.write(made.get(i), code, this);
             add(new Act.Save(made.get(i).name(), first), first.sizeBytes());
         }
     }

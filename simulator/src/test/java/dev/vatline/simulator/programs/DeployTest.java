@@ -12,6 +12,7 @@ import dev.vatline.runtime.host.ProgramInfo;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.programs.second.Refunding;
+import dev.vatline.simulator.programs.second.Store;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -124,6 +125,18 @@ class DeployTest {
         world.heal();
         client.await(upgraded);
         others.forEach(other -> assertThat(client.await(other.version())).isEqualTo("second"));
+    }
+
+    @Test
+    void aRenamedClassCanBeCreatedByItsPresentNameWhetherDeployedOrOnTheClassPath() {
+        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE));
+        assertThat(client.await(
+                        client.create("a", Till.class, Blueprint.of(Store.class).fromProgram("shop"))
+                                .add(1)))
+                .isEqualTo(1);
+        assertThat(client.await(client.create("b", Till.class, Blueprint.of(Store.class))
+                        .add(2)))
+                .isEqualTo(2);
     }
 
     @Test
