@@ -21,7 +21,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Random;
 import java.util.Set;
 import java.util.Timer;
 import java.util.UUID;
@@ -170,9 +169,9 @@ class ArchitectureTest {
     static final class Impure {
         static long latest;
 
-        boolean peek(Path file, Random random) {
+        boolean peek(Path file) {
             latest = System.nanoTime();
-            return Files.exists(file) && random.nextBoolean();
+            return Files.exists(file) && Thread.interrupted();
         }
     }
 }
