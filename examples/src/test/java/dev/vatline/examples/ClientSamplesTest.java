@@ -54,6 +54,12 @@ class ClientSamplesTest {
         assertThat(client.await(position).balance()).isEqualTo(5);
     }
 
+    /** Only compiled: it needs a real cluster. */
+    static Client connectsByName(ClientOptions options) {
+        Client client = Client.connect(options.named("payments-1"));
+        return client;
+    }
+
     @Test
     void aRestartedClientRepeatsAPaymentSafely() {
         bank.open("bob");
@@ -84,12 +90,6 @@ class ClientSamplesTest {
 
         world.settle();
         assertThat(database.values()).containsExactly(5L);
-    }
-
-    /** Only compiled: it needs a real cluster. */
-    static Client connectsByName(ClientOptions options) {
-        Client client = Client.connect(options.named("payments-1"));
-        return client;
     }
 
     /** Only compiled: it needs a real cluster. */

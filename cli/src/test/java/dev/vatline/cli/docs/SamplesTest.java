@@ -53,7 +53,9 @@ class SamplesTest {
     void everySampleIsCompiled(Path page) throws IOException {
         assertThat(new Page(page).blocks())
                 .filteredOn(block -> block.language().equals("java") && !isCompiled(block.text()))
-                .as("samples in %s that are in no source file (if it has no home, add it to ClientSamplesTest)", page)
+                .as(
+                        "samples in %s that are in no source file (if it has no home, add it to a *SamplesTest in examples)",
+                        page)
                 .isEmpty();
     }
 
