@@ -14,6 +14,7 @@ import dev.vatline.log.store.Store;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,13 +98,14 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending) {
-        requireLeading();
-        try {
-            return store.scan(from, to, limit, descending);
-        } catch (DamageException | UncheckedIOException e) {
-            scope.fail(e);
-            throw e;
-        }
+        return read(() -> store.scan(from, to, limit, descending, false));
+    }
+
+    @Override
+    public List<byte[]> keys(byte[] from, byte[] to, int limit) {
+        return read(() -> store.scan(from, to, limit, false, true)).stream()
+                .map(Row::key)
+                .toList();
     }
 
     @Override
@@ -173,6 +175,16 @@ final class Leading implements Leadership, Rows {
     /** The index that the last part of the last batch has, or will have. */
     private long lastIndex() {
         return writer.log().lastIndex() + unproposed.size();
+    }
+
+    private List<Row> read(Supplier<List<Row>> scan) {
+        requireLeading();
+        try {
+            return scan.get();
+        } catch (DamageException | UncheckedIOException e) {
+            scope.fail(e);
+            throw e;
+        }
     }
 
     private void write(byte[] key, byte @Nullable [] value, boolean isInsert) {

@@ -38,7 +38,7 @@ final class Member implements SnapshotReceiver.Destination {
     /** How many times the usual length of log is kept for a follower that is being brought up to date. */
     private static final int CATCH_UP_FACTOR = 64;
 
-    private static final boolean TRIAL_REPLAY = Boolean.getBoolean("trial.replay");
+    private static final long STRAGGLER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Context context;
     private final Scope scope;
@@ -152,8 +152,14 @@ final class Member implements SnapshotReceiver.Destination {
         advance();
     }
 
+    /** Gives up on the leader, unless it is heard from once its last packets have had time to arrive. */
     void suspectLeader() {
-        consensus.suspectLeader();
+        int suspect = leader();
+        scope.schedule(STRAGGLER_NANOS, () -> {
+            if (leader() == suspect) {
+                consensus.suspectLeader();
+            }
+        });
     }
 
     /** Acts on a new wish at once, and returns whether that began a handover. */
@@ -284,7 +290,7 @@ final class Member implements SnapshotReceiver.Destination {
     }
 
     private void apply() {
-        if (isApplyScheduled || (term == null && TRIAL_REPLAY)) {
+        if (isApplyScheduled) {
             return;
         }
         if (applier.apply(writer.commitIndex())) {

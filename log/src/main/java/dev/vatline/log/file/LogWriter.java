@@ -16,7 +16,6 @@ public final class LogWriter {
     private static final int WRITE_BYTES = 2 << 20;
     private static final int CACHED_ENTRIES = 1024;
     private static final int WAITERS = 64;
-    private static final long TRIAL_FIXED_NANOS = Long.getLong("trial.fixed", 0) * 1000;
 
     private record Waiter(long index, Runnable task) {}
 
@@ -42,8 +41,9 @@ public final class LogWriter {
     private long syncs;
     private long writeStartNanos;
     private long lastWriteNanos;
+    private long progressNanos;
     private boolean isWriting;
-    private boolean isTimed;
+
     private boolean isSealed = true;
 
     /** Takes over files that have been adopted. */
@@ -107,6 +107,9 @@ public final class LogWriter {
         if (entry.index() <= log.lastIndex()) {
             waiters.clear();
         }
+        if (commitIndex == log.lastIndex()) {
+            progressNanos = scope.nowNanos();
+        }
         log.put(entry);
         syncedIndex = Math.min(syncedIndex, entry.index() - 1);
         writingIndex = Math.min(writingIndex, entry.index() - 1);
@@ -125,7 +128,15 @@ public final class LogWriter {
 
     /** Notes what the group has committed. It is recorded with the next write. */
     public void committed(long index) {
-        commitIndex = Math.max(commitIndex, Math.min(index, syncedIndex));
+        if (Math.min(index, syncedIndex) > commitIndex) {
+            commitIndex = Math.min(index, syncedIndex);
+            progressNanos = scope.nowNanos();
+        }
+    }
+
+    /** How long entries have waited with none of them committing. */
+    public long stalledNanos() {
+        return commitIndex == log.lastIndex() ? 0 : scope.nowNanos() - progressNanos;
     }
 
     /** Sends a packet once the log and the pledge, as they are now, have been synced. That may be at once, or never if
@@ -139,18 +150,8 @@ public final class LogWriter {
     }
 
     public void flush() {
-        if (!isWriting && !isTimed && !isSyncedThrough(log.lastIndex())) {
-            if (TRIAL_FIXED_NANOS == 0) {
-                write();
-            } else {
-                isTimed = true;
-                scope.schedule(TRIAL_FIXED_NANOS, () -> {
-                    isTimed = false;
-                    if (!isWriting) {
-                        write();
-                    }
-                });
-            }
+        if (!isWriting && !isSyncedThrough(log.lastIndex())) {
+            write();
         }
     }
 

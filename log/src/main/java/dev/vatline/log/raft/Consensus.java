@@ -60,6 +60,7 @@ public final class Consensus {
     private final RaftNode node;
     private long commitIndex;
     private long matchedIndex;
+    private boolean isPolling;
 
     public Consensus(
             Replica.Identity identity, Scope scope, LogWriter writer, RandomGenerator random, Candidacy candidacy) {
@@ -121,6 +122,14 @@ public final class Consensus {
         }
         if (candidacy.admits(member, message)) {
             handle(models.toRaft(member, message));
+        }
+        // A follower that polls has given up on the leader too, so a poll that it refused a moment ago would now win.
+        if (message instanceof Message.Canvass canvass
+                && canvass.last().isBehind(writer.log().last())
+                && isPolling
+                && leader() == Replica.NOBODY
+                && candidacy.mayStand()) {
+            clock.runTimers();
         }
     }
 
@@ -230,6 +239,9 @@ public final class Consensus {
                 return;
             }
             Election election = Models.fromRaft(message);
+            if (election instanceof Message.Canvass canvass) {
+                isPolling = canvass.round() == Message.Round.POLL;
+            }
             if (election != null) {
                 candidacy.send(Endpoint.memberOf(target), election);
             }

@@ -30,8 +30,13 @@ public final class Feed {
 
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    /** A follower that a majority does not need is sent entries this often. It is the most that a lost packet costs. */
-    private static final long SPARE_NANOS = TimeUnit.MILLISECONDS.toNanos(Long.getLong("trial.spare", 0));
+    /** A follower that a majority does not need is sent entries this often, unless commits stall without it. */
+    private static final long SPARE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** Entries that are gathering are looked at this often, if nothing else happens. */
+    private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final int GATHERED_ENTRIES = 128;
 
@@ -210,7 +215,8 @@ public final class Feed {
 
     /** How much longer the unsent entries should wait for company. */
     private long gatherNanos() {
-        long pauseNanos = !isUrgent ? SPARE_NANOS : flights.size() >= EAGER_PACKETS ? GATHER_NANOS : 0;
+        boolean isSpare = !isUrgent && source.writer.stalledNanos() < STALL_NANOS;
+        long pauseNanos = isSpare ? SPARE_NANOS : flights.size() >= EAGER_PACKETS ? GATHER_NANOS : 0;
         boolean isMuch = log.lastIndex() - sentIndex >= GATHERED_ENTRIES
                 || log.entry(sentIndex + 1).length() >= partBytes() / 8;
         return isMuch ? 0 : sentNanos + pauseNanos - source.scope.nowNanos();
@@ -219,7 +225,7 @@ public final class Feed {
     private void gather(long waitNanos) {
         if (!isGathering) {
             isGathering = true;
-            source.scope.schedule(waitNanos, () -> {
+            source.scope.schedule(Math.min(waitNanos, LOOK_NANOS), () -> {
                 isGathering = false;
                 if (!isClosed) {
                     send();

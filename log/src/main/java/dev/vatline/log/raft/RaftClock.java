@@ -40,8 +40,15 @@ final class RaftClock extends Clock implements RaftNodeExecutor {
 
     void tick() {
         long now = nowNanos.getAsLong();
-        List<Timer> due =
-                timers.stream().filter(timer -> now - timer.dueNanos >= 0).toList();
+        run(timers.stream().filter(timer -> now - timer.dueNanos >= 0).toList());
+    }
+
+    /** Runs every timer, due or not. */
+    void runTimers() {
+        run(List.copyOf(timers));
+    }
+
+    private void run(List<Timer> due) {
         timers.removeAll(due);
         due.forEach(timer -> execute(timer.task));
     }

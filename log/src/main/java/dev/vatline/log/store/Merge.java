@@ -45,12 +45,12 @@ final class Merge {
         }));
     }
 
-    List<Row> take(int limit) {
+    List<Row> take(int limit, boolean keysOnly) {
         List<Row> rows = new ArrayList<>();
         Cell cell = null;
         while (rows.size() < limit && (cell = next(cell)) != null) {
             if (cell.value != null) {
-                rows.add(new Row(cell.key(), cell.value));
+                rows.add(new Row(cell.key(), keysOnly ? new byte[0] : cell.value));
             }
         }
         return rows;

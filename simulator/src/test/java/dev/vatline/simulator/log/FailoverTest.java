@@ -128,13 +128,24 @@ final class FailoverTest {
     }
 
     @Test
-    void aCommitCostsEachReplicaAtMostOneSync() {
+    void losingTheFollowerThatCommitsCountOnCostsOnlyMilliseconds() {
+        for (int follower = 1; follower <= 2; follower++) {
+            Group group = Group.started(follower, 3, LogTuning.DEFAULT);
+            group.commit(23);
+            group.machine(follower).destroy();
+            assertThat(group.commit(1)).isLessThanOrEqualTo(15);
+            assertThat(group.commit(100)).isLessThanOrEqualTo(500);
+        }
+    }
+
+    @Test
+    void aCommitCostsAboutTwoPacketsAndEachReplicaAtMostOneSync() {
         Group group = Group.started(9, 3, LogTuning.DEFAULT);
         long packets = group.packets;
         List<Long> syncs =
                 group.machines.stream().map(machine -> machine.disk.syncs()).toList();
         group.commit(200);
-        assertThat(group.packets - packets).isLessThanOrEqualTo(4 * 200 + 20);
+        assertThat(group.packets - packets).isLessThanOrEqualTo(2 * 200 + 60);
         group.machines.forEach(machine ->
                 assertThat(machine.disk.syncs() - syncs.get(machine.id)).isLessThanOrEqualTo(201));
     }

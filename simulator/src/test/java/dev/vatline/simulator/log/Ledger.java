@@ -131,5 +131,9 @@ final class Ledger {
                 .map(row -> List.of(ByteBuffer.wrap(row.key()), ByteBuffer.wrap(row.value())))
                 .toList();
         assertThat(found).isEqualTo(expected);
+        if (!descending) {
+            assertThat(rows.keys(from, to, limit).stream().map(ByteBuffer::wrap).toList())
+                    .isEqualTo(expected.stream().map(List::getFirst).toList());
+        }
     }
 }
