@@ -36,12 +36,14 @@ public final class Encoder {
     /** Seven bits a byte, low bits first. A negative number takes ten bytes. */
     public Encoder number(long value) {
         reserve(10);
+        byte[] bytes = buffer;
+        int end = size;
         long rest = value;
-        while ((rest & ~0x7FL) != 0) {
-            buffer[size++] = (byte) (rest | 0x80);
-            rest >>>= 7;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            bytes[end++] = (byte) (rest | 0x80);
         }
-        buffer[size++] = (byte) rest;
+        bytes[end] = (byte) rest;
+        size = end + 1;
         return this;
     }
 

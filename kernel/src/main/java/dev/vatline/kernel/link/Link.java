@@ -11,10 +11,11 @@ import java.util.List;
  */
 final class Link {
     private static final long NEVER = Long.MAX_VALUE;
-    private static final int WINDOW_BYTES = 8 << 20;
+    private static final int WINDOW_BYTES = 12 << 20;
     private static final int DOUBTFUL_WINDOW_BYTES = 64 << 10;
     private static final int PACKET_BYTES = 1 << 20;
     private static final int MAX_DOUBLINGS = 2;
+    private static final int REPLY_BYTES = 1 << 20;
 
     final int peer;
     final Outbox outbox;
@@ -48,6 +49,11 @@ final class Link {
         return Math.min(transmitMillis, resendMillis);
     }
 
+    /** Whether the link is moving, and one more batch could fill its window, so that later frames would queue. */
+    boolean isCrowded() {
+        return timeouts == 0 && outbox.backlogBytes() > WINDOW_BYTES / 2;
+    }
+
     /** Sends what is waiting at the next seal, or lets it wait a little for other traffic. */
     void transmitBy(long nowMillis, boolean isUrgent) {
         transmitMillis = Math.min(transmitMillis, isUrgent ? nowMillis : nowMillis + settings.lazyMillis());
@@ -57,7 +63,7 @@ final class Link {
     void oweReply(long nowMillis, int receivedBytes, boolean isUrgent) {
         owesReply = true;
         owedBytes += receivedBytes;
-        transmitBy(nowMillis, isUrgent || owedBytes >= WINDOW_BYTES / 8);
+        transmitBy(nowMillis, isUrgent || owedBytes >= REPLY_BYTES);
     }
 
     void reportGap(long nowMillis) {

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * positions and go through the gate like any other.
  */
 public final class Links {
+    /** How long to wait before asking again whether a link is crowded. */
+    public static final int CROWDED_MILLIS = 4;
+
     private final int self;
     private final Store store;
     private final Settings settings;
@@ -182,6 +185,11 @@ public final class Links {
         }
         touched.clear();
         touchedDueMillis = Long.MAX_VALUE;
+    }
+
+    /** Whether large senders should hold back, so that others' frames to a kernel do not have to queue behind theirs. */
+    public boolean isCrowded(int receiver) {
+        return receiver != self && link(receiver).isCrowded();
     }
 
     /** The size of the sealed frames that a kernel has not acknowledged. */

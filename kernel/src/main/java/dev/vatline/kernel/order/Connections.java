@@ -43,6 +43,9 @@ public final class Connections {
     /** From the soft limit to twice that, the pace halves this many times, down to the slowest. */
     private static final int HALVINGS = 12;
 
+    /** A connection with less than this under way is not what crowds a link. */
+    private static final int FAIR_SHARE_BYTES = 512 << 10;
+
     private static final int REVIEW_MILLIS = 250;
     private static final int STEP_WAITERS = 64;
 
@@ -123,7 +126,9 @@ public final class Connections {
     Charge charge(Actor actor, int kernel, long messageBytes) {
         int connection = actor.connection(kernel);
         long bytes = CALL_BYTES + messageBytes;
-        if (undeliveredBytes(actor.vat(), connection) > caps.softBytes()) {
+        long undeliveredBytes = undeliveredBytes(actor.vat(), connection);
+        if (undeliveredBytes > caps.softBytes() || crowdsLink(undeliveredBytes, kernel)) {
+            actor.debt().kernel = kernel;
             actor.debt().connection = connection;
             actor.debt().bytes += bytes;
             actor.debt().paidUntilMillis = store.timeMillis();
@@ -148,7 +153,9 @@ public final class Connections {
 
     /** Pays a debt off for the time that has passed, and returns how long to wait before trying again, or zero. */
     public long payOff(long vat, Debt debt) {
-        double crowding = (double) undeliveredBytes(vat, debt.connection) / (double) caps.softBytes();
+        long undeliveredBytes = undeliveredBytes(vat, debt.connection);
+        boolean waitsForLink = crowdsLink(undeliveredBytes, debt.kernel);
+        double crowding = waitsForLink ? 2 : (double) undeliveredBytes / (double) caps.softBytes();
         double bytesPerMilli =
                 (double) caps.slowestBytesPerSecond() / 1000 * StrictMath.pow(2, HALVINGS * Math.max(0, 2 - crowding));
         long paid = crowding <= 1
@@ -158,7 +165,8 @@ public final class Connections {
             debt.bytes = Math.max(0, debt.bytes - paid);
             debt.paidUntilMillis = store.timeMillis();
         }
-        return Math.min(REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
+        return Math.min(
+                waitsForLink ? Links.CROWDED_MILLIS : REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
     }
 
     /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */
@@ -206,6 +214,10 @@ public final class Connections {
                 .sorted(Comparator.comparingLong(Backlog::undeliveredBytes).reversed())
                 .limit(limit)
                 .toList();
+    }
+
+    private boolean crowdsLink(long undeliveredBytes, int kernel) {
+        return undeliveredBytes > FAIR_SHARE_BYTES && links.isCrowded(kernel);
     }
 
     private long undeliveredBytes(long vat, int connection) {

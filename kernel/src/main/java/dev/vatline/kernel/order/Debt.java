@@ -6,6 +6,10 @@ import dev.vatline.kernel.bytes.Encoder;
 /** Bytes that a source has sent on a crowded connection, and must now wait for. {@link Connections} pays them off. */
 public final class Debt {
     int connection;
+
+    /** Where the last of them went. */
+    int kernel;
+
     long bytes;
     long paidUntilMillis;
 
@@ -18,6 +22,7 @@ public final class Debt {
         if (!later.isPaid()) {
             paidUntilMillis = isPaid() ? later.paidUntilMillis : paidUntilMillis;
             connection = later.connection;
+            kernel = later.kernel;
             bytes += later.bytes;
         }
     }
@@ -29,12 +34,13 @@ public final class Debt {
     }
 
     public void write(Encoder out) {
-        out.number(connection).number(bytes).number(paidUntilMillis);
+        out.number(connection).number(kernel).number(bytes).number(paidUntilMillis);
     }
 
     public static Debt read(Decoder in) {
         Debt debt = new Debt();
         debt.connection = in.count();
+        debt.kernel = in.count();
         debt.bytes = in.number();
         debt.paidUntilMillis = in.number();
         return debt;

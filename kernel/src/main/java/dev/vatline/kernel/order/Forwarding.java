@@ -5,6 +5,8 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Limits;
@@ -18,6 +20,8 @@ public final class Forwarding {
     private static final int STEP_FRAMES = 16;
 
     private final Store store;
+    private final Alarms alarms;
+    private final Links links;
     private final Handles handles;
     private final Transit transit;
     private final Packing packing;
@@ -27,6 +31,8 @@ public final class Forwarding {
 
     public Forwarding(
             Store store,
+            Alarms alarms,
+            Links links,
             Handles handles,
             Transit transit,
             Packing packing,
@@ -34,6 +40,8 @@ public final class Forwarding {
             Replies replies,
             Relay relay) {
         this.store = store;
+        this.alarms = alarms;
+        this.links = links;
         this.handles = handles;
         this.transit = transit;
         this.packing = packing;
@@ -46,6 +54,13 @@ public final class Forwarding {
     public void drain(long promise) {
         Place place = places.edit(promise);
         if (place == null) {
+            return;
+        }
+        // A long queue waits here, and not in the outbox, where other vats' frames would be behind it.
+        if (place.held.length() > STEP_FRAMES && place.forwarder != null && links.isCrowded(place.forwarder.home)) {
+            alarms.set(
+                    store.timeMillis() + Links.CROWDED_MILLIS,
+                    new Alarms.Alarm(Alarms.Kind.PLACE, Names.NONE, promise, 0));
             return;
         }
         for (int i = 0; i < STEP_FRAMES && (i == 0 || !store.isBatchFull()); i++) {

@@ -52,7 +52,7 @@ public final class Protocol {
         replies = new Replies(store, links, handles, clists, transit, packing, places, unobserved);
         connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
         Relay relay = new Relay(store, handles, transit, places, replies);
-        forwarding = new Forwarding(store, handles, transit, packing, places, replies, relay);
+        forwarding = new Forwarding(store, alarms, links, handles, transit, packing, places, replies, relay);
         sending = new Sending(store.kernel(), this, relay);
         router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);
     }

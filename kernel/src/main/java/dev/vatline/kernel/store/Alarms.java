@@ -13,10 +13,12 @@ public final class Alarms {
         /** The session may have expired. */
         SESSION,
         /** The connection in the detail needs another look. */
-        CONNECTION
+        CONNECTION,
+        /** The id is a place that can go on draining. */
+        PLACE
     }
 
-    /** One alarm of a vat. No two alarms have the same id and deadline. */
+    /** One alarm. No two alarms have the same id and deadline. */
     public record Alarm(Kind kind, long vat, long id, long detail) {}
 
     private static final Key END = new Key(Long.MAX_VALUE, 0);

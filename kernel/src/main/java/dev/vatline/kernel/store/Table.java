@@ -2,11 +2,9 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.store.Slots.Slot;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -20,26 +18,11 @@ public final class Table<V> {
     /** Large rows count against the cache as if they were several of this size. */
     private static final int USUAL_ROW_BYTES = 256;
 
-    private static final class Slot<V> {
-        final Key key;
-
-        @Nullable
-        V value;
-
-        boolean isDirty;
-        boolean isStored;
-        int sizeBytes;
-
-        Slot(Key key) {
-            this.key = key;
-        }
-    }
-
     private final Store store;
     private final Space space;
     private final BiConsumer<V, Encoder> writer;
     private final Function<Decoder, V> reader;
-    private final Map<Key, Slot<V>> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final Slots<V> cache = new Slots<>();
     private final List<Slot<V>> dirty = new ArrayList<>();
     private final List<Slot<V>> addedOrRemoved = new ArrayList<>();
     private long size;
@@ -82,9 +65,11 @@ public final class Table<V> {
 
     /** Adds a row that is known to be absent. */
     public V add(long major, long minor, V value) {
-        Slot<V> slot = cache.computeIfAbsent(new Key(major, minor), Slot::new);
-        if (slot.value != null) {
-            throw new IllegalStateException(space + " already has " + slot.key);
+        Slot<V> slot = cache.get(major, minor);
+        if (slot == null) {
+            slot = cache.add(major, minor);
+        } else if (slot.value != null) {
+            throw new IllegalStateException(space + " already has " + new Key(major, minor));
         }
         slot.value = value;
         size++;
@@ -120,7 +105,7 @@ public final class Table<V> {
             markDirty(slot);
             addedOrRemoved.add(slot);
         } else {
-            cache.remove(slot.key);
+            cache.remove(slot);
         }
         return old;
     }
@@ -137,7 +122,10 @@ public final class Table<V> {
             }
         }
         addedOrRemoved.clear();
-        return store.rows().keys(from.toBytes(space), to.toBytes(space), limit).stream()
+        return store
+                .rows()
+                .keys(Key.toBytes(space, from.major(), from.minor()), Key.toBytes(space, to.major(), to.minor()), limit)
+                .stream()
                 .map(Key::of)
                 .toList();
     }
@@ -165,39 +153,37 @@ public final class Table<V> {
         }
         dirty.clear();
         addedOrRemoved.clear();
-        if (!isOver(cachedRows)) {
-            return;
+        while (cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES) {
+            cachedBytes -= cache.evict().sizeBytes;
+            cachedSize--;
         }
-        for (Iterator<Slot<V>> oldest = cache.values().iterator(); isOver(cachedRows); cachedSize--) {
-            cachedBytes -= oldest.next().sizeBytes;
-            oldest.remove();
-        }
-    }
-
-    private boolean isOver(int cachedRows) {
-        return cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES;
+        cache.trim();
     }
 
     private @Nullable Slot<V> find(long major, long minor) {
         if (size == 0) {
             return null;
         }
-        Key key = new Key(major, minor);
-        Slot<V> slot = cache.get(key);
+        Slot<V> slot = cache.get(major, minor);
         if (slot != null) {
             return slot.value == null ? null : slot;
         }
-        byte[] bytes = cachedSize == size ? null : store.rows().get(key.toBytes(space));
+        return cachedSize == size ? null : load(major, minor);
+    }
+
+    private @Nullable Slot<V> load(long major, long minor) {
+        byte[] bytes = store.rows().get(Key.toBytes(space, major, minor));
         if (bytes == null) {
             return null;
         }
-        slot = new Slot<>(key);
-        slot.value = Decoder.whole(bytes, reader);
+        V value = Decoder.whole(bytes, reader);
+        Slot<V> slot = cache.add(major, minor);
+        slot.value = value;
         store.noteBytes(bytes.length);
         slot.isStored = true;
         resize(slot, bytes.length);
         cachedSize++;
-        cache.put(key, slot);
+
         return slot;
     }
 
@@ -214,14 +200,14 @@ public final class Table<V> {
         if (value != null) {
             byte[] bytes = store.encode(value, writer);
             if (slot.isStored) {
-                store.rows().put(slot.key.toBytes(space), bytes);
+                store.rows().put(Key.toBytes(space, slot.major, slot.minor), bytes);
             } else {
-                store.rows().insert(slot.key.toBytes(space), bytes);
+                store.rows().insert(Key.toBytes(space, slot.major, slot.minor), bytes);
             }
             resize(slot, bytes.length);
         } else if (slot.isStored) {
-            store.rows().delete(slot.key.toBytes(space));
-            cache.remove(slot.key);
+            store.rows().delete(Key.toBytes(space, slot.major, slot.minor));
+            cache.remove(slot);
             resize(slot, 0);
         }
         slot.isStored = value != null;

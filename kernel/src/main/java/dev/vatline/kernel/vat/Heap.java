@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.order.CLists;
@@ -22,8 +23,10 @@ final class Heap {
     private final Store store;
     private final CLists clists;
     private final Table<Value> states;
+    private final RecentRows recent;
 
-    Heap(Store store, CLists clists) {
+    Heap(Store store, Settings settings, CLists clists) {
+        recent = new RecentRows(settings.cachedRows());
         this.store = store;
         this.clists = clists;
         states = store.table(Space.STATES, Value::write, Value::read);
@@ -50,8 +53,13 @@ final class Heap {
 
     @Nullable
     Value row(long owner, byte[] key) {
-        byte[] bytes = store.rows().get(key(owner, key));
-        return bytes == null ? null : Decoder.whole(bytes, Value::read);
+        Value row = recent.get(owner, key);
+        if (row == null) {
+            byte[] bytes = store.rows().get(key(owner, key));
+            row = bytes == null ? null : Decoder.whole(bytes, Value::read);
+            recent.put(owner, key, row);
+        }
+        return row;
     }
 
     List<Delivery.SavedRow> rows(long owner, byte[] from, byte[] to, int limit, boolean descending) {
@@ -61,6 +69,7 @@ final class Heap {
     /** Saves a row, or deletes it if {@code row} is null. */
     void put(long vat, long owner, byte[] key, @Nullable Value row) {
         Value old = row(owner, key);
+        recent.put(owner, key, row);
         clists.replace(vat, owner, old, row);
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
         if (row != null) {

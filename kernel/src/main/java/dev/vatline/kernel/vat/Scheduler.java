@@ -66,6 +66,7 @@ public final class Scheduler {
         switch (alarm.kind()) {
             case NOTICE -> vats.notice(alarm.vat(), alarm.id());
             case SESSION -> sessions.expire(alarm.vat());
+            case PLACE -> protocol.forwarding.drain(alarm.id());
             case CONNECTION -> protocol.connections.ring(alarm);
         }
     }

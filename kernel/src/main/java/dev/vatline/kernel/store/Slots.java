@@ -1,0 +1,122 @@
+package dev.vatline.kernel.store;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's cached rows, by key. Every call looks here several times, so a slot is its own key and its own link in the
+ * hash table, and consecutive minor keys get neighbouring buckets.
+ */
+final class Slots<V> {
+    private static final int FIRST_BUCKETS = 8;
+
+    /** One cached row. */
+    static final class Slot<V> {
+        final long major;
+        final long minor;
+
+        @Nullable
+        V value;
+
+        boolean isDirty;
+        boolean isStored;
+        int sizeBytes;
+        private boolean wasUsed;
+        private @Nullable Slot<V> next;
+
+        Slot(long major, long minor) {
+            this.major = major;
+            this.minor = minor;
+        }
+    }
+
+    private @Nullable Slot<V>[] buckets = newBuckets(FIRST_BUCKETS);
+    private int size;
+    private int hand;
+
+    @Nullable
+    Slot<V> get(long major, long minor) {
+        Slot<V> slot = buckets[bucket(major, minor)];
+        while (slot != null && (slot.major != major || slot.minor != minor)) {
+            slot = slot.next;
+        }
+        if (slot != null) {
+            slot.wasUsed = true;
+        }
+        return slot;
+    }
+
+    /** Adds a slot for a key that has none. */
+    Slot<V> add(long major, long minor) {
+        if (++size > buckets.length / 2) {
+            rehash(buckets.length * 2);
+        }
+        Slot<V> slot = new Slot<>(major, minor);
+        link(slot);
+        return slot;
+    }
+
+    void remove(Slot<V> slot) {
+        int bucket = bucket(slot.major, slot.minor);
+        Slot<V> before = Objects.requireNonNull(buckets[bucket]);
+        if (before.equals(slot)) {
+            buckets[bucket] = slot.next;
+        } else {
+            while (!slot.equals(before.next)) {
+                before = Objects.requireNonNull(before.next);
+            }
+            before.next = slot.next;
+        }
+        slot.next = null;
+        size--;
+    }
+
+    /** Removes a slot that has not been used since the hand last came by. There must be one to remove. */
+    Slot<V> evict() {
+        while (true) {
+            hand = (hand + 1) & (buckets.length - 1);
+            for (Slot<V> slot = buckets[hand]; slot != null; slot = slot.next) {
+                if (!slot.wasUsed) {
+                    remove(slot);
+                    return slot;
+                }
+                slot.wasUsed = false;
+            }
+        }
+    }
+
+    /** Gives memory back once a table has become much smaller than it was. */
+    void trim() {
+        if (buckets.length > FIRST_BUCKETS << 10 && size < buckets.length >> 6) {
+            rehash(buckets.length >> 1);
+        }
+    }
+
+    private void rehash(int length) {
+        @Nullable Slot<V>[] old = buckets;
+        buckets = newBuckets(length);
+        for (Slot<V> first : old) {
+            for (Slot<V> slot = first; slot != null; ) {
+                Slot<V> next = slot.next;
+                link(slot);
+                slot = next;
+            }
+        }
+    }
+
+    private void link(Slot<V> slot) {
+        int bucket = bucket(slot.major, slot.minor);
+        slot.next = buckets[bucket];
+        buckets[bucket] = slot;
+    }
+
+    private int bucket(long major, long minor) {
+        long mixed = (major * 0x9E37_79B9_7F4A_7C15L + (minor >>> 6)) * 0xD6E8_FEB8_6659_FD93L;
+        return ((int) (mixed >>> 32) + (int) (minor & 63)) & (buckets.length - 1);
+    }
+
+    @SuppressWarnings("unchecked") // Java has no arrays of a generic type.
+    private static <V> @Nullable Slot<V>[] newBuckets(int length) {
+        return (Slot<V>[]) new Slot<?>[length];
+    }
+}
