@@ -3,6 +3,7 @@ package dev.vatline.simulator.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.vatline.api.Promise;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
@@ -30,6 +31,28 @@ class FloodTest {
         works.client.await(works.pumpOn(0).flood(keeper.dam(), new Flood(count, 100, perTurn)));
 
         assertThat(works.backlogs(0).getFirst().undeliveredBytes()).isCloseTo(count * 240L, withinPercentage(20));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFloodOnTheSameLinkDelaysABystanderByLessThanFiftyMilliseconds(boolean isHeld) {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder bystander = works.pumpOn(0);
+        Sink quiet = works.sinkOn(1);
+        Sink target = isHeld ? works.pumpOn(1).dam() : works.sinkOn(1);
+        Flooder pump = works.pumpOn(0);
+
+        Promise<Void> flooded = pump.flood(target, new Flood(1_000, 64 << 10, 8));
+        List<Long> millis = new ArrayList<>();
+        for (int call = 0; call < 10; call++) {
+            works.world.run(Duration.ofMillis(10));
+            long startNanos = works.world.nowNanos();
+            works.client.await(bystander.ask(quiet));
+            millis.add((works.world.nowNanos() - startNanos) / 1_000_000);
+        }
+        works.client.await(flooded);
+
+        assertThat(millis).allMatch(time -> time < 80 + 50);
     }
 
     @Test
