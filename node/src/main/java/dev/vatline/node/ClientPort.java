@@ -10,6 +10,7 @@ import dev.vatline.node.charter.Labels;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.FromNode.Cause;
@@ -26,6 +27,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     /** A token that this node has not heard of may be moments old, so the keepers get this long to send it. */
     private static final long NEW_TOKEN_NANOS = 1_000_000_000;
 
+    private static final long REASSURE_NANOS = 200_000_000;
     private static final int MAX_IDLE_TICKS = 60;
     private static final int MAX_ELECTION_TICKS = 2;
     private static final long MAX_HELD_BYTES = 4 << 20;
@@ -52,6 +54,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     private Stage stage = new Unknown();
     private long mapVersion;
     private ClusterMap.@Nullable Seat knownSeat;
+    private Loop.@Nullable Timer reassurance;
     private long heldBytes;
     private int idleTicks;
     private int waitingTicks;
@@ -92,6 +95,16 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     @Override
     public void deliver(byte[] packet) {
         send(new FromNode.Packet(packet));
+    }
+
+    @Override
+    public void holdBack(boolean isHeld) {
+        connection.holdBack(isHeld);
+        if (isHeld) {
+            reassure();
+        } else if (reassurance != null) {
+            reassurance.cancel();
+        }
     }
 
     @Override
@@ -157,7 +170,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
 
     private void handle(ToNode message) {
         switch (message) {
-            case ToNode.Packet(byte[] bytes) when stage instanceof Attached attached -> pass(attached, bytes);
+            case ToNode.Packet(byte[] bytes)
+            when stage instanceof Attached attached -> attached.driver.receiveFromClient(attached.number, bytes);
             case ToNode.Packet(byte[] bytes) when stage instanceof Waiting waiting -> hold(waiting, bytes);
             case ToNode.Ping _ -> send(new FromNode.Pong());
             case ToNode.Hello hello when stage instanceof Unknown -> greet(hello);
@@ -235,12 +249,15 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
         connection.moveTo(owner.loop, this);
     }
 
-    private void pass(Attached attached, byte[] packet) {
-        if (attached.driver.hasRoom()) {
-            attached.driver.receiveFromClient(attached.number, packet);
-        } else {
-            unavailable("the kernel's log is not keeping up");
-        }
+    /** A client that is held back cannot have its pings read, and must not take this node for dead. */
+    private void reassure() {
+        idleTicks = 0;
+        reassurance = shard.loop.schedule(REASSURE_NANOS, () -> {
+            send(new FromNode.Pong());
+            if (isAttached()) {
+                reassure();
+            }
+        });
     }
 
     private void hold(Waiting waiting, byte[] packet) {

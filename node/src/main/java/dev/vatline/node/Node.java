@@ -116,7 +116,8 @@ public final class Node implements Acceptor {
     /** What each replica here says of itself. Like {@link #drivers}, it is only for loops that share one thread. */
     public List<ReplicaReport> replicas() {
         return shards.stream()
-                .flatMap(shard -> shard.report().replicas().stream())
+                .flatMap(shard -> shard.hosts.all().stream())
+                .map(Host::report)
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.bytes.MalformedException;
 import dev.vatline.node.admin.NodeReport;
@@ -16,6 +17,7 @@ import dev.vatline.node.peer.Sender;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +32,7 @@ final class Shard implements Channels.Events {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
     private static final long TICK_NANOS = 1_000_000_000;
     private static final int COMPLAINTS_PER_TICK = 2;
+    private static final int REPORTED_BACKLOGS = 5;
 
     /** How much other loops may queue for this one. Past it their packets are dropped, and sent again later. */
     private static final long MAX_HANDED_BYTES = 64 << 20;
@@ -126,13 +129,16 @@ final class Shard implements Channels.Events {
     }
 
     NodeReport report() {
+        List<Backlog> backlogs = new ArrayList<>();
+        drivers().forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
         return new NodeReport(
                 self.id(),
                 self.charter().version(),
                 (int) clients.stream().filter(ClientPort::isAttached).count(),
                 channels.connections(),
                 channels.packetsSent(),
-                hosts.all().stream().map(Host::report).toList());
+                hosts.all().stream().map(Host::report).toList(),
+                backlogs);
     }
 
     void handOver(Runnable then) {

@@ -14,6 +14,9 @@ public interface Accepted extends Connection {
      */
     void admit();
 
+    /** Stops or resumes reading, so that a sender who is too fast has to wait. Call it on the connection's loop. */
+    void holdBack(boolean isHeld);
+
     /**
      * Gives the connection to another loop, so that its packets reach their owner with no hand-off. Call it on the
      * connection's present loop. The old listener hears nothing more. The new one hears, on the new loop and in order,

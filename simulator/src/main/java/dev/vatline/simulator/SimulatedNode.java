@@ -187,7 +187,8 @@ public final class SimulatedNode {
         restart();
     }
 
-    List<KernelDriver> drivers() {
+    /** The kernels that it runs now, for reading only. */
+    public List<KernelDriver> drivers() {
         return node == null ? List.of() : node.drivers();
     }
 

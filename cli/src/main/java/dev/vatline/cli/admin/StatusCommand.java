@@ -2,6 +2,7 @@ package dev.vatline.cli.admin;
 
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
+import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
@@ -12,8 +13,10 @@ import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -150,9 +153,30 @@ public final class StatusCommand implements Callable<Integer> {
                 "KERNEL", "LEADER", "REPLICAS", "VATS", "OBJECTS", "PROMISES", "HELD", "UNACKNOWLEDGED", "FAILURES");
         status.kernels.stream().limit(most).forEach(kernel -> add(kernel, kernels));
         System.out.print(System.lineSeparator() + nodes + System.lineSeparator() + kernels);
+        printSlowed(status, most);
         if (Math.max(status.problems.size(), Math.max(status.nodes.size(), status.kernels.size())) > most) {
             System.out.printf("%nOnly the first %d rows of each list are shown. Use --all for the rest.%n", most);
         }
+    }
+
+    private static void printSlowed(Status status, int most) {
+        List<Backlog> slowed = status.nodes.stream()
+                .map(NodeRow::report)
+                .filter(Objects::nonNull)
+                .flatMap(report -> report.backlogs().stream())
+                .filter(backlog -> backlog.isPaced() || backlog.isCut())
+                .sorted(Comparator.comparingLong(Backlog::undeliveredBytes).reversed())
+                .limit(most)
+                .toList();
+        Columns columns = new Columns("OVERLOADED SOURCE", "TO KERNEL", "UNDELIVERED", "STATE");
+        for (Backlog backlog : slowed) {
+            columns.add(
+                    backlog.source(),
+                    backlog.kernel() == Backlog.ALL_KERNELS ? "all" : backlog.kernel(),
+                    (backlog.undeliveredBytes() >> 10) + " KiB",
+                    backlog.isCut() ? "cut" : "paced");
+        }
+        System.out.print(slowed.isEmpty() ? "" : System.lineSeparator() + columns);
     }
 
     private static void add(KernelRow kernel, Columns columns) {

@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import java.util.List;
@@ -10,9 +11,16 @@ import java.util.stream.Stream;
  *
  * @param connections to other nodes
  * @param packetsSent to other nodes, since it started
+ * @param backlogs for each kernel that it leads, the few sources with the most under way
  */
 public record NodeReport(
-        int node, long mapVersion, int clients, int connections, long packetsSent, List<ReplicaReport> replicas) {
+        int node,
+        long mapVersion,
+        int clients,
+        int connections,
+        long packetsSent,
+        List<ReplicaReport> replicas,
+        List<Backlog> backlogs) {
     /** Adds the report of another of the same node's loops. */
     public NodeReport plus(NodeReport other) {
         return new NodeReport(
@@ -21,16 +29,26 @@ public record NodeReport(
                 clients + other.clients,
                 connections + other.connections,
                 packetsSent + other.packetsSent,
-                Stream.concat(replicas.stream(), other.replicas.stream()).toList());
+                Stream.concat(replicas.stream(), other.replicas.stream()).toList(),
+                Stream.concat(backlogs.stream(), other.backlogs.stream()).toList());
     }
 
     void write(Encoder out) {
         out.number(node).number(mapVersion).number(clients).number(connections).number(packetsSent);
-        out.list(replicas, ReplicaReport::write);
+        out.list(replicas, ReplicaReport::write).list(backlogs, (backlog, to) -> {
+            to.text(backlog.source()).number(backlog.kernel() + 1L).number(backlog.undeliveredBytes());
+            to.flag(backlog.isPaced()).flag(backlog.isCut());
+        });
     }
 
     static NodeReport read(Decoder in) {
         return new NodeReport(
-                in.count(), in.number(), in.count(), in.count(), in.number(), in.list(ReplicaReport::read));
+                in.count(),
+                in.number(),
+                in.count(),
+                in.count(),
+                in.number(),
+                in.list(ReplicaReport::read),
+                in.list(from -> new Backlog(from.text(), from.count() - 1, from.number(), from.flag(), from.flag())));
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.node.config;
 
+import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.access.Tokens;
@@ -47,6 +48,7 @@ public final class ConfigFile {
                 "conditions",
                 "tls",
                 "cluster",
+                "limits",
                 "tuning");
         String name = top.label("name");
         Charter founding = founding(top);
@@ -139,6 +141,24 @@ public final class ConfigFile {
         return founders;
     }
 
+    private static Caps caps(Section top) {
+        Section limits = top.section("limits", "soft", "hard", "link", "slowest_per_second", "client_references");
+        Caps usual = Caps.DEFAULT;
+        long softBytes = limits.bytes("soft", usual.softBytes());
+        long hardBytes = limits.bytes("hard", usual.hardBytes());
+        if (hardBytes < softBytes) {
+            throw limits.has("hard")
+                    ? limits.mistake("hard", "must not be below limits.soft")
+                    : limits.mistake("soft", "must not be above limits.hard");
+        }
+        return new Caps(
+                softBytes,
+                hardBytes,
+                limits.bytes("link", usual.linkBytes()),
+                limits.bytes("slowest_per_second", usual.slowestBytesPerSecond()),
+                limits.number("client_references", Math.toIntExact(usual.clientReferences()), 1, Integer.MAX_VALUE));
+    }
+
     private static Tuning tuning(Section top) {
         Section section = top.section(
                 "tuning",
@@ -160,7 +180,8 @@ public final class ConfigFile {
                         kernel.resendMillis(),
                         section.millis("session_lifetime", kernel.sessionMillis(), 1000),
                         section.millis("lasting_session_lifetime", kernel.lastingSessionMillis(), 1000),
-                        section.millis("idempotency_lifetime", kernel.idempotencyMillis(), 1000)),
+                        section.millis("idempotency_lifetime", kernel.idempotencyMillis(), 1000),
+                        caps(top)),
                 section.millis("check_in", usual.checkInMillis(), 100),
                 section.millis("dead_after", usual.deadAfterMillis(), 1000),
                 section.number("warm_nodes", usual.warmNodes(), 0, Integer.MAX_VALUE),

@@ -22,6 +22,8 @@ import org.tomlj.TomlTable;
 final class Section {
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,9}) ?(ms|s|m|h|d)");
 
+    private static final Pattern SIZE = Pattern.compile("([0-9]{1,6}) ?([KMGT])iB", Pattern.CASE_INSENSITIVE);
+
     private final Path file;
     private final String prefix;
     private final int line;
@@ -123,6 +125,19 @@ final class Section {
             throw mistake(key, "must be from " + lowest + "ms to 3650d");
         }
         return millis;
+    }
+
+    long bytes(String key, long absent) {
+        if (!has(key)) {
+            return absent;
+        }
+        String expected = "a size above zero in quotes, such as \"64KiB\", \"64MiB\" or \"1GiB\"";
+        Matcher parts = SIZE.matcher(value(key, String.class, expected).strip());
+        long number = parts.matches() ? Long.parseLong(parts.group(1)) : 0;
+        if (number == 0) {
+            throw mistake(key, "must be " + expected);
+        }
+        return number << (10 * (1 + "KMGT".indexOf(parts.group(2).toUpperCase(Locale.ROOT))));
     }
 
     <E extends Enum<E>> E choice(String key, E absent) {

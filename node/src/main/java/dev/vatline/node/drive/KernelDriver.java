@@ -9,8 +9,10 @@ import dev.vatline.log.Leadership;
 import dev.vatline.platform.Loop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,9 @@ public final class KernelDriver {
     private static final long MAX_SLEEP_MILLIS = 1_000;
 
     /** How much input may wait in memory for a log that is not keeping up. */
-    private static final long MAX_UNSEALED_BYTES = 64 << 20;
+    private static final long MAX_UNSEALED_BYTES = 16 << 20;
+
+    private static final int PACKET_OVERHEAD_BYTES = 64;
 
     /** Where a kernel's packets and its failure go. */
     public interface Outlet {
@@ -49,6 +53,9 @@ public final class KernelDriver {
     public interface Client {
         void deliver(byte[] packet);
 
+        /** Asks for no more packets until the log has caught up, or says that it has. */
+        void holdBack(boolean isHeld);
+
         /** This kernel no longer runs here. */
         void detached();
     }
@@ -59,6 +66,7 @@ public final class KernelDriver {
     private final Loop loop;
     private final Outlet outlet;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
+    private final Set<Client> heldBack = new LinkedHashSet<>();
     private final Runnable step = this::step;
     private List<Runnable> afterNextSeal = new ArrayList<>();
     private long lastConnection;
@@ -123,10 +131,16 @@ public final class KernelDriver {
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
+        Client client = hasRoom() ? null : clients.get(connection);
+        if (client != null && heldBack.add(client)) {
+            client.holdBack(true);
+        }
     }
 
     public void disconnect(long connection) {
-        if (clients.remove(connection) != null) {
+        Client client = clients.remove(connection);
+        if (client != null) {
+            heldBack.remove(client);
             tell(_ -> kernel.clientDisconnected(connection));
         }
     }
@@ -153,11 +167,14 @@ public final class KernelDriver {
     private void take(byte[] packet, Consumer<Kernel> input) {
         try {
             hand(input);
-            unsealedBytes += packet.length;
+            unsealedBytes += packet.length + PACKET_OVERHEAD_BYTES;
         } catch (MalformedException e) {
             throw e;
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             fail(e);
+        }
+        if (!hasRoom()) {
+            advanceIfAble();
         }
     }
 
@@ -187,6 +204,10 @@ public final class KernelDriver {
 
     private void step() {
         isStepQueued = false;
+        advanceIfAble();
+    }
+
+    private void advanceIfAble() {
         if (isStopped) {
             return;
         }
@@ -208,7 +229,7 @@ public final class KernelDriver {
         boolean hasMoreWork = kernel.work(STEP_BUDGET);
         if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !hasRoom()) {
             long gatherNanos = sealedNanos + GATHER_NANOS - loop.steadyNanos();
-            isWaitingForLog = committing >= EAGER_COMMITS && gatherNanos > 0;
+            isWaitingForLog = committing >= EAGER_COMMITS && gatherNanos > 0 && !hasMoreWork && hasRoom();
             if (isWaitingForLog) {
                 wakeWithin(gatherNanos);
             } else {
@@ -237,6 +258,11 @@ public final class KernelDriver {
         sealedNanos = loop.steadyNanos();
         committing++;
         leadership.commit(() -> release(outputs, then));
+        if (!heldBack.isEmpty()) {
+            List<Client> resumed = List.copyOf(heldBack);
+            heldBack.clear();
+            resumed.forEach(client -> client.holdBack(false));
+        }
     }
 
     private void release(List<Output> outputs, List<Runnable> then) {

@@ -36,6 +36,9 @@ class ConfigFileTest {
 
             [tuning]
             dead_after = "5m"
+
+            [limits]
+            soft = "8MiB"
             """.formatted("ab".repeat(32));
 
     @TempDir
@@ -51,6 +54,7 @@ class ConfigFileTest {
         NodeConfig config = read(SAMPLE);
 
         assertThat(config.listen()).isEqualTo(new Address("10.0.0.2", 7400));
+        assertThat(config.tuning().kernel().caps().softBytes()).isEqualTo(8 << 20);
         assertThat(config.region()).isEqualTo("eu");
         assertThat(config.data()).isEqualTo(folder.resolve("data"));
         assertThat(config.tuning().deadAfterMillis()).isEqualTo(300_000);
@@ -90,6 +94,8 @@ class ConfigFileTest {
             data = "data"      | ~~                      | data is missing
             data = "data"      | Data = "data"           | :2: Data is not a setting
             "eu-2", region     | "eu-4", region          | :1: name is not among cluster.nodes
+            "8MiB"             | "8MB"                   | :23: limits.soft must be a size
+            "8MiB"             | "8GiB"                  | :23: limits.soft must not be above limits.hard
             "tidewater"        | "tide water"            | :10: cluster.name must be 1 to 63 ASCII letters
             """)
     void namesTheKeyAndLineOfAMistake(String right, String wrong, String message) {

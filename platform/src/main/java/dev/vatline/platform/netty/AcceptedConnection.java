@@ -39,6 +39,14 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
     }
 
     @Override
+    public void holdBack(boolean isHeld) {
+        held = isHeld;
+        if (!hasEnded()) {
+            onLoop(this::deliver);
+        }
+    }
+
+    @Override
     public void moveTo(Loop loop, Listener listener) {
         NettyLoop next = NettyLoop.of(loop);
         if (hasEnded()) {

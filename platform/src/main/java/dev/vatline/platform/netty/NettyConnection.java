@@ -27,6 +27,8 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private final AtomicBoolean writeDue = new AtomicBoolean();
     private final Runnable write = this::write;
 
+    boolean held;
+
     private volatile NettyLoop loop;
     private volatile boolean closing;
     private volatile boolean ended;
@@ -147,7 +149,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         }
         delivering = true;
         try {
-            while (!suspended && !closing && listener != null) {
+            while (!suspended && !held && !closing && listener != null) {
                 byte[] packet = reader.next();
                 if (packet == null) {
                     break;
@@ -171,7 +173,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         if (inactive) {
             end();
         } else {
-            pauseReading(!closing && reader.needsAdmission());
+            pauseReading(!closing && (held || reader.needsAdmission()));
         }
     }
 

@@ -19,6 +19,7 @@ final class Socket implements Accepted {
     private @Nullable Loop loop;
     private @Nullable Listener listener;
     private boolean closed;
+    private boolean held;
 
     private Socket(SimulatedNetwork network, Host host) {
         this.network = network;
@@ -67,6 +68,12 @@ final class Socket implements Accepted {
 
     @Override
     public void admit() {}
+
+    @Override
+    public void holdBack(boolean isHeld) {
+        held = isHeld;
+        wake();
+    }
 
     @Override
     public void moveTo(Loop newLoop, Listener newListener) {
@@ -155,7 +162,7 @@ final class Socket implements Accepted {
 
     @SuppressWarnings("ReferenceEquality")
     private void read(Loop reader) {
-        while (loop == reader && listener != null && !unread.isEmpty()) {
+        while (loop == reader && listener != null && !unread.isEmpty() && (!held || closed)) {
             Segment segment = unread.removeFirst();
             unreadBytes -= segment.sizeBytes();
             switch (segment) {

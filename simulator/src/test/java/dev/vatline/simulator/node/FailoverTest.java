@@ -58,6 +58,21 @@ class FailoverTest {
     }
 
     @Test
+    void aQuietLinkIsToldOfANewLeader() {
+        World world = World.plan().start();
+        Client client = world.clientProcess("client", "east", options -> options.onKernel(1))
+                .client();
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally", 4));
+        world.settle();
+        world.leaderOf(4).destroy();
+        world.run(Duration.ofSeconds(2));
+        long startNanos = world.nowNanos();
+        client.await(tally.count(1));
+
+        assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
     void aRollingRestartIsBarelyNoticed() {
         World world = World.plan().kernelsPerNode(2).regions("east", "west").start();
         Traffic traffic = new Traffic(world);

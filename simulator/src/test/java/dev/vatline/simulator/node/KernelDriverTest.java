@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class KernelDriverTest {
@@ -24,6 +25,8 @@ class KernelDriverTest {
         void enter();
 
         Promise<Integer> unlock();
+
+        Promise<Integer> carry(byte[] load);
     }
 
     static final class LockedDoor extends Durable<Void> implements Door {
@@ -36,6 +39,11 @@ class KernelDriverTest {
                 throw new Refusal("locked");
             }
             entered++;
+        }
+
+        @Override
+        public Promise<Integer> carry(byte[] load) {
+            return Promise.of(++entered);
         }
 
         @Override
@@ -76,6 +84,35 @@ class KernelDriverTest {
 
         assertThat(client.await(counts.getLast())).isEqualTo(2000);
         assertThat(operator.health().lead(3).report().commits() - before).isLessThan(40);
+    }
+
+    @Test
+    void clientsThatOutrunTheLogWaitInTheirSockets() {
+        World slow = World.plan()
+                .regions("east")
+                .nodesPerRegion(1)
+                .replicas(1)
+                .syncTimes(Duration.ofMillis(600), Duration.ofMillis(600))
+                .start();
+        Client maker = slow.client("east");
+        maker.await(maker.create("door", Door.class, Blueprint.of(LockedDoor.class)));
+        List<Client> senders =
+                Stream.generate(() -> slow.client("east")).limit(12).toList();
+        List<Door> doors = senders.stream()
+                .map(sender -> sender.await(sender.lookup("door", Door.class)))
+                .toList();
+        int[] hellos = {0};
+        slow.network()
+                .tap((from, _, packet) -> hellos[0] += from.name().startsWith("client") && packet[0] == 0 ? 1 : 0);
+        for (int i = 0; i < 7; i++) {
+            doors.forEach(door -> door.carry(new byte[1 << 20]));
+        }
+
+        assertThat(slow.runUntil(() -> !slow.node("east-0").drivers().getFirst().hasRoom(), Duration.ofSeconds(1)))
+                .isTrue();
+        senders.forEach(Client::awaitSaved);
+        assertThat(senders.getFirst().await(doors.getFirst().unlock())).isEqualTo(84);
+        assertThat(hellos[0]).as("reconnections").isZero();
     }
 
     @Test

@@ -75,7 +75,7 @@ class MembershipTest {
         assertThat(map.kernels()).hasSize(6);
         world.node("east-1").destroy();
         world.run(Duration.ofSeconds(3));
-        finishWithin(Duration.ofMillis(2100));
+        finishWithin(Duration.ofSeconds(2));
     }
 
     @Test
