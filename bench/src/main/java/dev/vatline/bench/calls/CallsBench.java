@@ -22,6 +22,10 @@ import java.util.stream.IntStream;
 public final class CallsBench {
     private static final int MOST_CALLERS = 32;
     private static final int MOST_SAMPLES_IN_FLIGHT = 16;
+
+    /** With a few calls in flight, the JVM would take minutes to compile what they use. */
+    private static final int LEAST_WARM_UP_IN_FLIGHT = 32;
+
     private static final int COUNTERS_PER_TURN = 1000;
     private static final int HEAP_MEBIBYTES = 2048;
     private static final Duration STALL = Duration.ofMinutes(1);
@@ -86,18 +90,19 @@ public final class CallsBench {
         counters.stream()
                 .gather(Gatherers.windowFixed(COUNTERS_PER_TURN))
                 .forEach(some -> Results.each(client, callers, caller -> caller.meet(some)));
-        Results.each(client, numbers, number -> callers.get(number).start((settings.inFlight + number) / count));
 
         progress.accept("warming up for " + settings.warmUp.toSeconds() + " s");
-        OpenLoop.sleepUntil(System.nanoTime() + settings.warmUp.toNanos());
+        long third = settings.warmUp.toNanos() / 3;
+        start(callers, Math.max(settings.inFlight, LEAST_WARM_UP_IN_FLIGHT));
+        OpenLoop.sleepUntil(System.nanoTime() + 2 * third);
+        stop(callers);
+        start(callers, settings.inFlight);
+        OpenLoop.sleepUntil(System.nanoTime() + third);
         progress.accept("measuring for " + settings.length.toSeconds() + " s");
         Reading first = read(callers, true, cpuNanos);
         OpenLoop.sleepUntil(first.nanos + settings.length.toNanos());
         Reading last = read(callers, false, cpuNanos);
-        List<Caller.Progress> finals = Results.poll(
-                () -> Results.each(client, callers, Caller::stop),
-                all -> all.stream().allMatch(caller -> caller.answered() == caller.sent()),
-                STALL);
+        List<Caller.Progress> finals = stop(callers);
 
         Latencies latencies = new Latencies();
         Results.each(client, callers, Caller::latencies).forEach(buckets -> buckets.forEach(latencies::record));
@@ -117,6 +122,18 @@ public final class CallsBench {
         numbers.forEach(number -> tally.add(seedOf(number), finals.get(number)));
         tally.check(Results.each(client, counters, Counter::count), figures);
         return figures;
+    }
+
+    private void start(List<Caller> callers, int inFlight) {
+        List<Integer> numbers = IntStream.range(0, callers.size()).boxed().toList();
+        Results.each(client, numbers, number -> callers.get(number).start((inFlight + number) / callers.size()));
+    }
+
+    private List<Caller.Progress> stop(List<Caller> callers) {
+        return Results.poll(
+                () -> Results.each(client, callers, Caller::stop),
+                all -> all.stream().allMatch(caller -> caller.answered() == caller.sent()),
+                STALL);
     }
 
     /** One vat in each kernel of the second node, with the counters dealt out among them. */

@@ -40,6 +40,7 @@ final class ClientCaller implements Caller {
     @Override
     public synchronized Promise<Void> start(int window) {
         running = true;
+        owed = 0;
         send(window);
         return Promise.done();
     }

@@ -17,8 +17,8 @@ final class CallsCommand extends Benchmark {
     @Option(names = "--in-flight", paramLabel = "N", description = "Calls that await an answer at any time.")
     private int inFlight = 4096;
 
-    @Option(names = "--kernels", paramLabel = "N", description = "For each node. By default half the cores, up to 8.")
-    private int kernels = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    @Option(names = "--kernels", paramLabel = "N", description = "For each node. By default one a core, up to 16.")
+    private int kernels = Math.min(Runtime.getRuntime().availableProcessors(), 16);
 
     @Option(names = "--from", paramLabel = "vats|client", description = "Who makes the calls.")
     private CallsBench.Source source = CallsBench.Source.VATS;
