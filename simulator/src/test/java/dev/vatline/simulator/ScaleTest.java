@@ -87,10 +87,9 @@ class ScaleTest {
         Spread fresh = idle("fresh");
 
         trade();
+        world.run(Duration.ofSeconds(10));
         Spread directory = report("directory turns", Spread.of(directoryTurns, 1));
-        idle("just after trading");
-        world.run(Duration.ofSeconds(Long.getLong("restSeconds", 0)));
-        Spread rested = idle("later");
+        Spread rested = idle("after trading");
         weigh();
 
         assertThat(directory.most).isLessThan(2 * directory.mean);
@@ -108,6 +107,8 @@ class ScaleTest {
                         i -> clients.get(i % clients.size()).create("v" + i, Trader.class, Blueprint.of(Trading.class)))
                 .toList();
         world.settle();
+        // A client's requests also pass through its own kernel's host. That follows clients, not names.
+        IntStream.range(0, vats).forEach(i -> directoryTurns[i % clients.size() * NODES_PER_CLIENT]--);
         int[] expected = new int[vats];
         for (Trader trader : traders) {
             int[] partners = random.ints(PARTNERS_PER_VAT, 0, vats).toArray();
@@ -124,7 +125,6 @@ class ScaleTest {
         world.settle();
     }
 
-    /** A session's kernel passes its requests on to the directory, so each client gets a kernel to itself. */
     private Client clientOf(int kernel) {
         String region = world.nodes().get(kernel).host().region();
         return world.clientProcess("client of " + kernel, region, options -> options.onKernel(kernel))

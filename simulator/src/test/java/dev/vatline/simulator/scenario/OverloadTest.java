@@ -72,7 +72,7 @@ class OverloadTest extends Scenario {
     void case29_aFloodBehindAClosedSpliceDrainsInOrder() {
         b.promises("p", a);
         c.makes("x", b);
-        Cut oldPath = stage.freeze(b, c);
+        Cut oldPath = stage.freeze(a, b);
         a.says("p", "m1");
         b.resolves("p", "x");
 
@@ -81,6 +81,7 @@ class OverloadTest extends Scenario {
             assertSlowed(a);
             assertThat(heardBy("x")).isEmpty();
             assertThat(stage.world().kernel(c.kernel()).census().heldFrames()).isGreaterThan(100);
+            assertThat(stage.world().kernel(c.kernel()).census().seams()).isOne();
         }
         stage.mend(oldPath);
         stage.world().settle();
