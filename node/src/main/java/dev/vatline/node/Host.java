@@ -15,6 +15,7 @@ import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.FromNode;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -103,7 +104,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         if (driver != null) {
             client.serve(driver);
         } else if (!problem.isEmpty() && replica.leader() == self) {
-            client.unavailable(Charter.show(group) + " is not serving: " + problem);
+            client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is not serving: " + problem);
         } else if (leader != ClusterMap.NOBODY || isClosed) {
             client.redirect(leader);
         } else {

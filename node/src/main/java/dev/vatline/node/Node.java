@@ -94,7 +94,7 @@ public final class Node implements Acceptor {
         return switch (connection.peer()) {
             case Peer.Node(String name) ->
                 new Greeter(connection, name, self, channels, steward::offered, shards.getFirst()::complain);
-            case Peer.Client _ -> ClientPort.open(this, connection);
+            case Peer.Client _ -> new Doorman(this, connection);
         };
     }
 

@@ -31,6 +31,7 @@ final class Steward implements Keeper.Outlet {
     private static final String CHARTER_FILE = "charter";
     private static final String LOST_HISTORY_FILE = "lost-history-";
     private static final long REPEAT_AFTER_MILLIS = 250;
+    private static final long CONFIRMED_FOR_MILLIS = 750;
 
     /** The first check-ins of a large cluster are spread out by this much for each node. */
     private static final long STAGGER_MILLIS = 5;
@@ -49,6 +50,7 @@ final class Steward implements Keeper.Outlet {
     private long fetchedVersion;
     private long fetchAgainMillis = Long.MIN_VALUE;
     private long refreshAgainMillis = Long.MIN_VALUE;
+    private long confirmedMillis = Long.MIN_VALUE;
     private boolean isSaving;
     private boolean isStopped;
     private Runnable whenRemoved = () -> {};
@@ -112,6 +114,9 @@ final class Steward implements Keeper.Outlet {
             case PeerMessage.Counted(long version, long term) -> {
                 shard.routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
+                if (version <= self.charter().version()) {
+                    confirmedMillis = loop.steadyMillis();
+                }
                 sweepIfCurrent(version);
             }
             case PeerMessage.Ask(long id, byte[] request) ->
@@ -143,6 +148,11 @@ final class Steward implements Keeper.Outlet {
             refreshAgainMillis = loop.steadyMillis() + REPEAT_AFTER_MILLIS;
             checkIn();
         }
+    }
+
+    /** Whether the leading keeper has just said that there is no newer charter. */
+    boolean isConfirmed() {
+        return confirmedMillis > loop.steadyMillis() - CONFIRMED_FOR_MILLIS;
     }
 
     void settled(Seat seat) {

@@ -110,7 +110,44 @@ class AccessTest {
 
         world.losePower();
         world.node("west-2").restart();
+        assertThat(Probe.client(world, "west-2", SECRET).refusal().message()).contains("the token is not known");
+        world.heal();
+        operator.awaitHealthy();
         assertThat(Probe.client(world, "west-2", SECRET).refusal().cause()).isEqualTo(Cause.TOKEN);
+    }
+
+    @Test
+    void aNodeThatMayHaveMissedATokenDoesNotEndItsSessions() {
+        world.node("west-2").destroy();
+        operator.amend(new Amendment.Issue(TELLER));
+        var cut = world.network()
+                .partition(
+                        List.of(world.node("west-2").host()),
+                        world.nodes().stream().map(SimulatedNode::host).toList());
+        world.node("west-2").restart();
+        assertThat(Probe.client(world, "west-2", SECRET).refusal().cause().isFinal())
+                .isFalse();
+
+        cut.mend();
+        assertThat(Probe.client(world, "west-2", SECRET).last()).isInstanceOf(FromNode.Welcome.class);
+    }
+
+    @Test
+    void closesAConnectionThatDoesNotRead() {
+        String longName = "n".repeat(63);
+        operator.amend(new Amendment.Issue(new Token(longName, TELLER.digest(), TELLER.grant())));
+        Probe probe = Probe.client(world, "east-1", SECRET);
+        var cut = world.network().freeze(world.node("east-1").host(), probe.host());
+        byte[] request = new ToNode.Administer(1, new byte[0]).encode();
+        for (int round = 0; round < 70; round++) {
+            for (int i = 0; i < 10_000; i++) {
+                probe.send(request);
+            }
+            world.run(Duration.ofMillis(1));
+        }
+        cut.mend();
+
+        assertThat(probe.refusal().cause()).isEqualTo(Cause.SLOW);
     }
 
     @Test

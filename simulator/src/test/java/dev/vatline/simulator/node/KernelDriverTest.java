@@ -8,17 +8,22 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KernelDriverTest {
     interface Door extends Remote {
@@ -113,6 +118,35 @@ class KernelDriverTest {
         senders.forEach(Client::awaitSaved);
         assertThat(senders.getFirst().await(doors.getFirst().unlock())).isEqualTo(84);
         assertThat(hellos[0]).as("reconnections").isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aKernelThatThrowsStartsAgainFromItsLastCommit(int replicas) {
+        boolean[] isArmed = {false};
+        World shaky = World.plan()
+                .regions("east")
+                .replicas(replicas)
+                .wrapKernels((id, rows, programs, settings) -> Kernel.open(
+                        id,
+                        rows,
+                        delivery -> {
+                            if (isArmed[0]) {
+                                isArmed[0] = false;
+                                throw new UncheckedIOException(new IOException("a read failed"));
+                            }
+                            return programs.run(delivery);
+                        },
+                        settings))
+                .start();
+        Traffic traffic = new Traffic(shaky);
+        isArmed[0] = true;
+        shaky.run(Duration.ofSeconds(1));
+        traffic.finish();
+
+        assertThat(isArmed[0]).isFalse();
+        new Operator(shaky, "east").awaitHealthy();
+        shaky.assertTablesEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.vatline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminReply;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
-    private static final int SEEDS = Integer.getInteger("vatline.seeds", 3);
+    private static final int SEEDS = Integer.getInteger("vatline.seeds", 4);
 
     private World world;
     private Operator operator;
@@ -150,18 +151,22 @@ class MembershipTest {
     @Test
     void changesOfMembershipSurviveFaults() {
         for (int seed = 0; seed < SEEDS; seed++) {
-            start(World.plan()
-                    .seed(seed)
-                    .regions("east")
-                    .nodesPerRegion(4)
-                    .tuning(Tuning.DEFAULT.withDeadAfterMillis(1_000)));
+            Plan plan = switch (seed % 4) {
+                case 0 -> World.plan().regions("east");
+                case 1 -> World.plan().regions("east").kernelsPerNode(2);
+                case 2 -> World.plan().regions("east").replicas(1);
+                default -> World.plan().spreadReplicas();
+            };
+            Tuning hasty = new Tuning(Settings.DEFAULT, 200, 200, 32, true, 100);
+            start(plan.seed(seed).nodesPerRegion(4).tuning(hasty));
+            String drained = "east-" + seed / 4 % 4;
             add("east-new", "east");
-            operator.amend(new Amendment.Drain("east-" + seed % 4));
+            operator.amend(new Amendment.Drain(drained));
             world.injectFaults(EnumSet.allOf(Fault.class), Duration.ofMillis(700));
             world.run(Duration.ofSeconds(15));
             world.heal();
 
-            assertThat(operator.awaitHealthy().named("east-" + seed % 4)).isNull();
+            assertThat(operator.awaitHealthy().named(drained)).isNull();
             traffic.finish();
             world.assertTablesEmpty();
         }

@@ -13,6 +13,7 @@ import java.util.List;
 /** A bare connection to a node, for saying what no real client or node would. */
 final class Probe implements Connection.Listener {
     private final World world;
+    private final Host host;
     private final Connection connection;
     private final List<byte[]> heard = new ArrayList<>();
     private boolean isClosed;
@@ -22,20 +23,25 @@ final class Probe implements Connection.Listener {
         String name = "probe-" + world.hosts().size();
         String region = world.node(node).host().region();
         Loop loop = world.clientProcess(name, region).loop();
-        connection = world.network().addHost(name + "-bare", region, identity).dial(Host.addressOf(node), loop, this);
+        host = world.network().addHost(name + "-bare", region, identity);
+        connection = host.dial(Host.addressOf(node), loop, this);
     }
 
     /** A client that has said hello, and has been answered. */
     static Probe client(World world, String node, String token) {
         Probe probe = new Probe(world, node, new Peer.Client());
         probe.send(new ToNode.Hello(ToNode.VERSION, "", token, 0).encode());
-        world.runUntil(() -> !probe.heard.isEmpty());
+        world.runUntil(() -> !probe.heard.isEmpty() && !(probe.last() instanceof FromNode.Pong));
         return probe;
     }
 
     Probe send(byte[] packet) {
         connection.send(packet);
         return this;
+    }
+
+    Host host() {
+        return host;
     }
 
     boolean isClosed() {
