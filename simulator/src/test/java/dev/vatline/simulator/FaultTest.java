@@ -3,6 +3,7 @@ package dev.vatline.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.log.LogTuning;
+import dev.vatline.node.Tuning;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.stream.LongStream;
@@ -40,7 +41,10 @@ class FaultTest {
 
     /** Returns the fingerprint of the run. */
     static long storm(long seed) {
-        Plan plan = World.plan().seed(seed).logTuning(LogTuning.TINY);
+        Plan plan = World.plan()
+                .seed(seed)
+                .logTuning(LogTuning.TINY)
+                .tuning(seed % 3 == 0 ? Tuning.DEFAULT.withDeadAfterMillis(7_000) : Tuning.DEFAULT);
         World world = (switch ((int) (seed % 4)) {
                     case 0 -> plan.nodesPerRegion(1).replicas(1);
                     case 1 -> plan.regions("east", "west");

@@ -3,7 +3,10 @@ package dev.vatline.simulator.fuzz;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.admin.AdminRequest;
@@ -27,12 +30,21 @@ final class Recording {
     /** The sender of an {@link Arrival} that is not another kernel. */
     static final int CLIENT = 0;
 
+    /** An object of a client's. */
+    interface Echo extends Remote {
+        Promise<Echo> repeat(Echo other);
+    }
+
     record Arrival(int sender, byte[] packet) {}
+
+    /** So low that every call is charged, and some sources are slowed. */
+    static final Settings SETTINGS = Settings.DEFAULT.with(new Caps(512, 1 << 20, 1 << 20, 1 << 20, 1_000));
 
     private final World world = World.plan()
             .nodesPerRegion(1)
             .spreadReplicas()
             .logTuning(LogTuning.TINY)
+            .settings(SETTINGS)
             .start();
     private final Map<String, byte[]> packetsByForm = new LinkedHashMap<>();
     private final List<Arrival> arrivals = new ArrayList<>();
@@ -90,6 +102,10 @@ final class Recording {
         Promise<Long> paid = fresh.order(home, payee, 2);
         client.once("key", () -> home.pay(fresh, 5_000));
         home.payEvery(Duration.ofDays(30), client.lookup("nobody", Account.class), 1);
+        Echo echo = client.publish("echo", Echo.class, Promise::of);
+        client.await(client.await(echo.repeat(client.export(Echo.class, Promise::of)))
+                .repeat(echo));
+        client.room(home);
         world.settle();
         later.resolver().resolve(fresh);
         payee.deposit(3);

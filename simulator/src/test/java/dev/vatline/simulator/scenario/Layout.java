@@ -6,7 +6,9 @@ enum Layout {
     ONE_KERNEL,
     /** Vats in a kernel and a region each. */
     SPREAD,
-    /** The same, but A is a client. */
+    /** The same, but after each action every node loses power, and starts again from its disk. */
+    RESTARTING,
+    /** Spread, but A is a client. */
     CALLER_OUTSIDE,
     /** Clients in a region each. */
     ALL_OUTSIDE;

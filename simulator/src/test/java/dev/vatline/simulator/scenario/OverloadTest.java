@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class OverloadTest extends Scenario {
     private static final Caps CAPS = new Caps(8 << 10, 128 << 10, 1L << 30, 8 << 10, 1_000_000);
     private static final int PER_TURN = 10;
-    private static final int FLOOD = 500;
+    private static final int FLOOD = 750;
     private static final int PAST_THE_CAP = 1_500;
 
     @Override

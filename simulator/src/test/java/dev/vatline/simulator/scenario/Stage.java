@@ -37,6 +37,7 @@ final class Stage {
     /** Vats cannot be handed objects of the test, so they find their scripts and the diary here. */
     private static final ThreadLocal<Stage> CURRENT = new ThreadLocal<>();
 
+    private final Layout layout;
     private final World world;
     private final Diary diary;
     private final Client director;
@@ -50,6 +51,7 @@ final class Stage {
 
     Stage(Layout layout, Caps caps) {
         CURRENT.set(this);
+        this.layout = layout;
         world = World.plan()
                 .regions("A", "B", "C", "D", "E", DIRECTOR)
                 .nodesPerRegion(1)
@@ -193,6 +195,13 @@ final class Stage {
     void cued() {
         if (!isTogether) {
             world.run(Duration.ofSeconds(1));
+            if (layout == Layout.RESTARTING) {
+                List<SimulatedNode> up =
+                        world.nodes().stream().filter(SimulatedNode::isUp).toList();
+                up.forEach(SimulatedNode::losePower);
+                up.forEach(SimulatedNode::restart);
+                world.run(Duration.ofSeconds(3));
+            }
         }
     }
 
