@@ -10,6 +10,10 @@
   <artifactId>vatline-cli</artifactId>
   <description>The vatline command.</description>
 
+  <properties>
+    <archive.skip>false</archive.skip>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.vatline</groupId>
@@ -58,10 +62,17 @@
           </archive>
         </configuration>
       </plugin>
-      <!-- target/vatline holds the launcher and every jar. The launcher and the *IT tests run it. -->
+      <!-- The release: as an archive, and as a folder for the launcher and the *IT tests. -->
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.8.0</version>
+        <configuration>
+          <descriptors>
+            <descriptor>src/assembly/distribution.xml</descriptor>
+          </descriptors>
+          <appendAssemblyId>false</appendAssemblyId>
+          <attach>false</attach>
+        </configuration>
         <executions>
           <execution>
             <id>folder</id>
@@ -70,15 +81,25 @@
               <goal>single</goal>
             </goals>
             <configuration>
-              <descriptors>
-                <descriptor>src/assembly/distribution.xml</descriptor>
-              </descriptors>
               <formats>
                 <format>dir</format>
               </formats>
               <finalName>vatline</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
+            </configuration>
+          </execution>
+          <execution>
+            <id>archive</id>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <skipAssembly>${archive.skip}</skipAssembly>
+              <formats>
+                <format>tar.gz</format>
+              </formats>
+              <tarLongFileMode>posix</tarLongFileMode>
+              <finalName>vatline-${project.version}</finalName>
             </configuration>
           </execution>
         </executions>
@@ -88,8 +109,12 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <environmentVariables>
+            <VATLINE_STATE>${project.build.directory}/state</VATLINE_STATE>
+          </environmentVariables>
           <systemPropertyVariables>
-            <vatline.launcher>${project.build.directory}/vatline/vatline</vatline.launcher>
+            <vatline.launcher>${project.build.directory}/vatline/vatline/vatline</vatline.launcher>
+            <vatline.archive>${project.build.directory}/vatline-${project.version}.tar.gz</vatline.archive>
             <vatline.state>${project.build.directory}/state</vatline.state>
           </systemPropertyVariables>
         </configuration>

@@ -1,7 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>distribution</id>
-  <includeBaseDirectory>false</includeBaseDirectory>
   <files>
     <file>
       <source>../vatline</source>
@@ -14,7 +13,20 @@
     <file>
       <source>../LICENSE</source>
     </file>
+    <file>
+      <source>src/dist/vatline.service</source>
+    </file>
   </files>
+  <fileSets>
+    <fileSet>
+      <directory>..</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>README.md</include>
+        <include>docs/**</include>
+      </includes>
+    </fileSet>
+  </fileSets>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

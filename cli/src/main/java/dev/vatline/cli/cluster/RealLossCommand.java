@@ -4,10 +4,12 @@ import dev.vatline.cluster.RealLoss;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Stack;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
-import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.IParameterConsumer;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 
@@ -17,10 +19,14 @@ import picocli.CommandLine.Parameters;
         description = {
             "Run a program in a network namespace of its own, where real packets between regions are delayed and dropped, so that TCP sees it.",
             "Example: vatline real-loss ./vatline bench chain --shape far --loss 1"
-        },
-        modelTransformer = RealLossCommand.PassOptionsOn.class)
+        })
 public final class RealLossCommand implements Callable<Integer> {
-    @Parameters(arity = "1..*", paramLabel = "WORD", showDefaultValue = Visibility.NEVER, description = "The command.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "WORD",
+            showDefaultValue = Visibility.NEVER,
+            parameterConsumer = TakeTheRest.class,
+            description = "The command.")
     private List<String> command = new ArrayList<>();
 
     @Override
@@ -28,11 +34,13 @@ public final class RealLossCommand implements Callable<Integer> {
         return RealLoss.run(command);
     }
 
-    static final class PassOptionsOn implements IModelTransformer {
+    /** The options after the program's name are its own. */
+    static final class TakeTheRest implements IParameterConsumer {
         @Override
-        public CommandSpec transform(CommandSpec command) {
-            command.parser().stopAtPositional(true);
-            return command;
+        @SuppressWarnings("JdkObsolete") // The interface is picocli's.
+        public void consumeParameters(Stack<String> words, ArgSpec parameter, CommandSpec command) {
+            parameter.setValue(List.copyOf(words.reversed()));
+            words.clear();
         }
     }
 }

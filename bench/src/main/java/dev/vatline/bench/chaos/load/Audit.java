@@ -58,7 +58,7 @@ final class Audit {
         steps.add(new Step(page.name(), System.currentTimeMillis(), new Event.Balance(page.name(), page.cents())));
     }
 
-    private static List<Event> events(Ref object, Sighting sighting) {
+    static List<Event> events(Ref object, Sighting sighting) {
         String message = sighting.message();
         Event delivered = new Event.Delivered(message, object, List.of(), List.of());
         Ref other = Names.parse(sighting.other());
