@@ -91,8 +91,10 @@ final class Machine implements Kernel {
 
     @Override
     public boolean work(int budget) {
-        alarms.takeDue(STEP_ALARMS).forEach(hosting.scheduler::ring);
-        protocol.router.endStep();
+        for (int rung = 0; rung < STEP_ALARMS && alarms.dueMillis() <= store.timeMillis(); rung++) {
+            hosting.scheduler.ring(alarms.takeFirst());
+            protocol.router.endStep();
+        }
         for (int steps = 0; steps < budget && !agenda.isEmpty() && !store.isBatchFull(); steps++) {
             Agenda.Task task = agenda.take();
             switch (task.kind()) {

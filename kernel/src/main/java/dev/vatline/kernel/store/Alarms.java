@@ -1,10 +1,10 @@
 package dev.vatline.kernel.store;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 
-/** What must happen at a later time. Only the earliest deadline is in memory. */
+/** What must happen at a later time. Only the earliest deadlines are in memory. */
 public final class Alarms {
     /** What an alarm is for. Stored by position, so new kinds go at the end. */
     public enum Kind {
@@ -21,16 +21,18 @@ public final class Alarms {
     /** One alarm. No two alarms have the same id and deadline. */
     public record Alarm(Kind kind, long vat, long id, long detail) {}
 
+    private static final int NEAR_ALARMS = 256;
     private static final Key END = new Key(Long.MAX_VALUE, 0);
 
-    private final Store store;
     private final Table<Alarm> alarms;
 
-    /** No alarm is earlier. */
-    private long earliestMillis;
+    /** Every alarm before {@link #horizon}. */
+    private final NavigableSet<Key> near = new TreeSet<>();
+
+    private Key horizon = new Key(0, 0);
 
     public Alarms(Store store) {
-        this.store = store;
+
         alarms = store.table(
                 Space.ALARMS,
                 (alarm, out) ->
@@ -40,32 +42,30 @@ public final class Alarms {
 
     public void set(long deadlineMillis, Alarm alarm) {
         alarms.add(deadlineMillis, alarm.id, alarm);
-        earliestMillis = Math.min(earliestMillis, deadlineMillis);
+        Key key = new Key(deadlineMillis, alarm.id);
+        if (key.compareTo(horizon) < 0 && near.add(key) && near.size() > 2 * NEAR_ALARMS) {
+            horizon = near.removeLast();
+        }
     }
 
     public void cancel(long deadlineMillis, long id) {
-        alarms.remove(deadlineMillis, id);
+        if (alarms.remove(deadlineMillis, id) != null) {
+            near.remove(new Key(deadlineMillis, id));
+        }
     }
 
-    /** When to call {@link #takeDue} next, since the epoch, or Long.MAX_VALUE. */
+    /** When the next alarm is due, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
-        return alarms.size() == 0 ? Long.MAX_VALUE : earliestMillis;
+        if (near.isEmpty() && alarms.size() > 0) {
+            near.addAll(alarms.keys(horizon, END, NEAR_ALARMS + 1));
+            horizon = near.size() > NEAR_ALARMS ? near.removeLast() : END;
+        }
+        return near.isEmpty() ? Long.MAX_VALUE : near.first().major();
     }
 
-    /** Removes up to {@code limit} alarms whose time has come, earliest first. */
-    public List<Alarm> takeDue(int limit) {
-        if (dueMillis() > store.timeMillis()) {
-            return List.of();
-        }
-        List<Alarm> due = new ArrayList<>();
-        for (Key key : alarms.keys(new Key(earliestMillis, 0), END, limit + 1)) {
-            earliestMillis = key.major();
-            if (earliestMillis > store.timeMillis() || due.size() == limit) {
-                return due;
-            }
-            due.add(Objects.requireNonNull(alarms.remove(key.major(), key.minor())));
-        }
-        earliestMillis = Long.MAX_VALUE;
-        return due;
+    /** Removes the alarm that {@link #dueMillis} has just spoken of. */
+    public Alarm takeFirst() {
+        Key key = near.removeFirst();
+        return Objects.requireNonNull(alarms.remove(key.major(), key.minor()));
     }
 }
