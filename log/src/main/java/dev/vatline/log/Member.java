@@ -142,6 +142,7 @@ final class Member implements SnapshotReceiver.Destination {
         }
         following.tick();
         snapshots.tick(consensus.term());
+        store.tick();
         scrub.tick();
         floor.tick(isStranded(), this::newGate, context.wishes().members());
         if (term != null) {
@@ -183,7 +184,9 @@ final class Member implements SnapshotReceiver.Destination {
 
     ReplicaStatus status() {
         Members members = log.membersAt(writer.commitIndex());
-        boolean isWhole = !floor.isAbove(synced()) && members.voters().contains(context.self());
+        boolean isWhole = !following.isFarBehind()
+                && !floor.isAbove(synced())
+                && members.voters().contains(context.self());
         ReplicaStatus.Role follower = isWhole && !pledge().isImpaired() && writer.isPledgeSynced()
                 ? ReplicaStatus.Role.FOLLOWER
                 : ReplicaStatus.Role.CATCHING_UP;
@@ -307,7 +310,7 @@ final class Member implements SnapshotReceiver.Destination {
     private void trim() {
         long checkpointIndex = store.checkpointIndex();
         long retainedBytes = context.tuning().retainedBytes();
-        long neededAfter = term == null ? checkpointIndex : Math.min(checkpointIndex, term.neededAfter());
+        long neededAfter = Math.min(checkpointIndex, term == null ? following.neededAfter() : term.neededAfter());
         boolean isAnyBehind = term == null ? log.members().all().size() > 1 : !term.areAllSteady();
         writer.trim(neededAfter, !isAnyBehind ? 0 : term == null ? retainedBytes / 2 : retainedBytes);
         writer.trim(checkpointIndex, retainedBytes * CATCH_UP_FACTOR);

@@ -92,7 +92,8 @@ final class Term {
     }
 
     void tick() {
-        feeds.values().forEach(Feed::tick);
+        long neededAfter = neededAfter();
+        feeds.values().forEach(feed -> feed.tick(neededAfter));
         if (leading != null) {
             leading.freezeIfDue();
         }
@@ -119,7 +120,7 @@ final class Term {
                 .filter(feed -> feed.silentNanos() < TimeUnit.SECONDS.toNanos(10))
                 .mapToLong(Feed::neededAfter)
                 .min()
-                .orElse(Long.MAX_VALUE);
+                .orElse(writer.commitIndex());
     }
 
     boolean areAllSteady() {

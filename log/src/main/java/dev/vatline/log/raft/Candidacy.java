@@ -47,10 +47,12 @@ public final class Candidacy {
     }
 
     /** Whether MicroRaft should hear a message. */
-    boolean admits(int member, Election message) {
+    boolean admits(int member, Election message, boolean hasLeader) {
         return switch (message) {
             case Canvass canvass -> {
-                yieldIfOutranked(member, canvass);
+                if (!hasLeader) {
+                    yieldIfOutranked(member, canvass);
+                }
                 // Once this log is up to the floor, MicroRaft refuses the others itself.
                 yield !isBelowFloor() || !floor.isAbove(canvass.last());
             }

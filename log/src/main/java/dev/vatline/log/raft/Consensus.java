@@ -120,7 +120,7 @@ public final class Consensus {
             handle(models.toRaft(
                     member, new Message.Canvass(ballot.term(), Message.Round.HANDOVER, new Position(0, 0))));
         }
-        if (candidacy.admits(member, message)) {
+        if (candidacy.admits(member, message, leader() != Replica.NOBODY)) {
             handle(models.toRaft(member, message));
         }
         // A follower that polls has given up on the leader too, so a poll that it refused a moment ago would now win.

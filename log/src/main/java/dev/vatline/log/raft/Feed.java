@@ -55,6 +55,7 @@ public final class Feed {
     private final ArrayDeque<Flight> flights = new ArrayDeque<>();
     private final ArrayDeque<Long> recentLastIndexes = new ArrayDeque<>();
     private @Nullable SnapshotSender snapshot;
+    private long allNeededAfter;
     private long flyingBytes;
     private long sentIndex;
     private long syncedIndex;
@@ -138,7 +139,8 @@ public final class Feed {
         }
     }
 
-    public void tick() {
+    public void tick(long allNeededAfter) {
+        this.allNeededAfter = allNeededAfter;
         recentLastIndexes.add(log.lastIndex());
         long owedIndex =
                 recentLastIndexes.size() > LAG_TICKS ? recentLastIndexes.remove() : recentLastIndexes.getFirst();
@@ -253,7 +255,8 @@ public final class Feed {
     private void send(List<Entry> entries) {
         if (source.writer.isPledgeSynced()) {
             Position previous = log.position(Math.max(sentIndex, log.base().index()));
-            source.peers.send(member, new Append(source.term, epoch, previous, source.writer.commitIndex(), entries));
+            long commitIndex = source.writer.commitIndex();
+            source.peers.send(member, new Append(source.term, epoch, previous, commitIndex, allNeededAfter, entries));
             sentNanos = source.scope.nowNanos();
         }
     }

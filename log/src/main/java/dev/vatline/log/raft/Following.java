@@ -22,6 +22,8 @@ public final class Following {
     private int epoch;
     private long matchedIndex;
     private long reportedIndex;
+    private long leaderCommitIndex;
+    private long neededAfter;
     private boolean isAnswerDue;
     private boolean hasHeard;
 
@@ -39,6 +41,10 @@ public final class Following {
         }
         long commitIndex = consensus.commitIndex();
         long matched = consensus.append(member, append);
+        if (append.term() == consensus.term()) {
+            leaderCommitIndex = append.commitIndex();
+            neededAfter = append.neededAfter();
+        }
         // Sent something old, MicroRaft answers with its commit index unchecked. The leader must show that it has that.
         boolean isUnchecked =
                 append.previous().index() < commitIndex && (append.term() != term || matchedIndex < commitIndex);
@@ -62,6 +68,16 @@ public final class Following {
         matchedIndex = Math.max(matchedIndex, matched);
         isAnswerDue |= append.entries().isEmpty();
         hasHeard = true;
+    }
+
+    /** The index after which the leader last said that some follower needs the log. */
+    public long neededAfter() {
+        return neededAfter;
+    }
+
+    /** Whether the group would have to wait for this replica, if it lost another. */
+    public boolean isFarBehind() {
+        return leaderCommitIndex - writer.log().lastIndex() > Consensus.PENDING_ENTRIES;
     }
 
     public void tick() {

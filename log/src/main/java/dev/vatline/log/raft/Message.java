@@ -23,8 +23,10 @@ public sealed interface Message {
      * Entries that follow {@code previous}, or none as a heartbeat.
      *
      * @param epoch grows each time that the leader backs up, so that it can ignore older answers
+     * @param neededAfter some follower still needs the entries after this, so whoever leads next must have them
      */
-    record Append(int term, int epoch, Position previous, long commitIndex, List<Entry> entries) implements Message {}
+    record Append(int term, int epoch, Position previous, long commitIndex, long neededAfter, List<Entry> entries)
+            implements Message {}
 
     /**
      * A follower's log is the leader's up to {@code matchedIndex}, and durable up to {@code syncedIndex}.

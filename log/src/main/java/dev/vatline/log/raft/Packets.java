@@ -90,13 +90,14 @@ public final class Packets {
             bytes += Entry.OVERHEAD_BYTES + entry.length();
         }
         Encoder out = new Encoder(bytes).tag(VERSION << 4).number(append.term()).number(append.epoch());
-        append.previous().encode(out).number(append.commitIndex());
+        append.previous().encode(out).number(append.commitIndex()).number(append.neededAfter());
         append.entries().forEach(entry -> entry.encode(out));
         return out;
     }
 
     private static Append decodeAppend(Decoder in) {
-        Append append = new Append(in.count(), in.count(), Position.decode(in), index(in), new ArrayList<>());
+        Append append =
+                new Append(in.count(), in.count(), Position.decode(in), index(in), index(in), new ArrayList<>());
         for (Position last = append.previous(); in.remaining() > 0; ) {
             Entry entry = Entry.decode(last.index() + 1, in);
             if (entry.term() < last.term() || entry.term() > append.term()) {

@@ -37,6 +37,9 @@ public interface Checkpoint extends AutoCloseable {
     /** Makes all of the changes durable, or none. Their keys are distinct and ascending. */
     void write(List<? extends Change> changes);
 
+    /** Goes on with freeing the space of deleted rows, and returns at once. It should be called every few seconds. */
+    default void tidy() {}
+
     @Override
     void close();
 }

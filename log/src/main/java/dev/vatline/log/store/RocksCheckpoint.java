@@ -3,9 +3,14 @@ package dev.vatline.log.store;
 import dev.vatline.kernel.store.Rows.Row;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -28,10 +33,13 @@ final class RocksCheckpoint implements Checkpoint {
     /** A space with this much to write gets a file of its own, which seldom overlaps others if it is a queue. */
     private static final long OWN_FILE_BYTES = 2 << 20;
 
+    private static final int WARM_ROW_BYTES = 16 << 10;
+
     private final RealDisk folder;
     private final Options options;
     private final RocksDB database;
-    private long deletions;
+    private final AtomicInteger levelsToPush = new AtomicInteger();
+    private final Garbage garbage = new Garbage();
 
     private RocksCheckpoint(RealDisk folder, Options options, RocksDB database) {
         this.folder = folder;
@@ -86,6 +94,7 @@ final class RocksCheckpoint implements Checkpoint {
                 String file = folder.path().resolve(DRAFT_PREFIX + files.size()).toString();
                 writeTable(file, run);
                 files.add(file);
+                warm(Path.of(file), run.size());
             }
             database.ingestExternalFile(files, ingesting);
             reclaim();
@@ -120,7 +129,7 @@ final class RocksCheckpoint implements Checkpoint {
     }
 
     private static int space(Change change) {
-        return change.key().length == 0 ? -1 : change.key()[0] & 0xFF;
+        return change.key().length == 0 ? 0 : change.key()[0] & 0xFF;
     }
 
     private void writeTable(String file, List<? extends Change> changes) throws RocksDBException {
@@ -128,10 +137,11 @@ final class RocksCheckpoint implements Checkpoint {
                 SstFileWriter table = new SstFileWriter(environment, options)) {
             table.open(file);
             for (Change change : changes) {
+                garbage.count(space(change), change);
                 byte[] value = change.value();
                 if (value == null) {
                     table.delete(change.key());
-                    deletions++;
+
                 } else {
                     table.put(change.key(), value);
                 }
@@ -140,11 +150,35 @@ final class RocksCheckpoint implements Checkpoint {
         }
     }
 
+    /** RocksDB drops a table from the system's cache as it builds it, and each later read would wait for the disk. */
+    private static void warm(Path file, int rows) {
+        try (InputStream in = Files.newInputStream(file)) {
+            if (Files.size(file) / rows < WARM_ROW_BYTES) {
+                in.transferTo(OutputStream.nullOutputStream());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + file + ": " + e, e);
+        }
+    }
+
     /** Deletions are small, so by themselves they would seldom bring on the compaction that frees their rows. */
     private void reclaim() throws RocksDBException {
-        if (deletions > 0 && deletions * 2 > database.getLongProperty("rocksdb.estimate-num-keys")) {
-            deletions = 0;
-            database.suggestCompactRange();
+        long rows = database.getLongProperty("rocksdb.estimate-num-keys");
+        if (garbage.takeIfMuch(rows, database.getLongProperty("rocksdb.live-sst-files-size"))) {
+            levelsToPush.set(options.numLevels());
+        }
+    }
+
+    /** Each suggestion moves the deletions down one level. */
+    @Override
+    public void tidy() {
+        try {
+            if (levelsToPush.get() > 0 && database.getLongProperty("rocksdb.num-running-compactions") == 0) {
+                levelsToPush.decrementAndGet();
+                database.suggestCompactRange();
+            }
+        } catch (RocksDBException e) {
+            throw translate(folder, e);
         }
     }
 

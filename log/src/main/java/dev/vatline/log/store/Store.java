@@ -25,6 +25,8 @@ public final class Store {
     /** Deleted rows leave the disk within about this time, also when little else is written. */
     private static final long DELETION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private record Frozen(Layer layer, Mark mark) {}
 
     private final Scope scope;
@@ -38,6 +40,7 @@ public final class Store {
     private Mark mark;
     private long loggedBytes;
     private long frozenNanos;
+    private long tidiedNanos;
     private boolean isSaving;
 
     /** @param opener makes the checkpoint when it is first needed, if there is none; it may block */
@@ -55,6 +58,7 @@ public final class Store {
         this.tuning = tuning;
         this.onSaved = onSaved;
         this.frozenNanos = scope.nowNanos();
+        this.tidiedNanos = frozenNanos;
     }
 
     public @Nullable Checkpoint checkpoint() {
@@ -99,6 +103,13 @@ public final class Store {
         active.write(cell, value, isInsert || !beneath.spaces().get(cell.space()));
         if (value != null) {
             gaps.written(key);
+        }
+    }
+
+    public void tick() {
+        if (checkpoint != null && scope.nowNanos() - tidiedNanos >= TIDY_NANOS) {
+            tidiedNanos = scope.nowNanos();
+            checkpoint.tidy();
         }
     }
 

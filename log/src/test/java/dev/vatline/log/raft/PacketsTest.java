@@ -23,6 +23,7 @@ final class PacketsTest {
                     2,
                     POSITION,
                     299,
+                    250,
                     List.of(
                             new Entry(301, 4, Entry.Kind.BATCH, new byte[] {1, 2, 3}),
                             new Entry(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.log.LogTuning;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Replicas that join, leave and fall behind. */
@@ -64,8 +65,10 @@ final class MembersTest {
         group.loss = 0.05;
         group.duplication = 0.05;
         group.machine(2).start();
+        commitUntil(group, 20, () -> group.machine(2).status().checkpointIndex() > 300);
+        // This link carries less than is being written, so no follower could keep up until it mends.
+        group.loss = 0;
         commitUntilHealthy(group, 20);
-        assertThat(group.machine(2).status().checkpointIndex()).isGreaterThan(300);
         assertThat(group.largestPacket).isLessThan(3L * LogTuning.TINY.partBytes());
         group.checkEveryReplica();
     }
@@ -103,7 +106,11 @@ final class MembersTest {
     }
 
     private static void commitUntilHealthy(Group group, long longestPauseMillis) {
-        for (int commits = 0; !group.isHealthy(); commits++) {
+        commitUntil(group, longestPauseMillis, group::isHealthy);
+    }
+
+    private static void commitUntil(Group group, long longestPauseMillis, BooleanSupplier isDone) {
+        for (int commits = 0; !isDone.getAsBoolean(); commits++) {
             assertThat(commits).as("commits while waiting for\n%s", group).isLessThan(5000);
             assertThat(group.commit(1)).isLessThanOrEqualTo(longestPauseMillis);
         }
