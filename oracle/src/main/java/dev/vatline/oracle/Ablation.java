@@ -16,6 +16,9 @@ import java.util.function.LongFunction;
  * protocol is missing, with no switch in the code that ships.
  */
 public final class Ablation extends ClassLoader {
+    /** The name under which the new body can call the old one. */
+    public static final String ORIGINAL = "original";
+
     private final String className;
     private final String methodName;
     private final Consumer<CodeBuilder> body;
@@ -67,8 +70,9 @@ public final class Ablation extends ClassLoader {
         }
         return files.transformClass(model, (builder, element) -> {
             if (element instanceof MethodModel method && isChosen(method)) {
-                builder.withMethodBody(
-                        method.methodName(), method.methodType(), method.flags().flagsMask(), body);
+                int flags = method.flags().flagsMask();
+                builder.withMethod(ORIGINAL, method.methodTypeSymbol(), flags, method::forEach);
+                builder.withMethodBody(method.methodName(), method.methodType(), flags, body);
             } else {
                 builder.with(element);
             }

@@ -38,7 +38,9 @@ final class Causality {
             }
         }
         for (Facts.At<Event.Told> at : facts.tellings) {
-            graph.linkResolutions(at.event().promise(), at.step());
+            if (!facts.isCut(at.event().result())) {
+                graph.linkResolutions(at.event().promise(), at.step());
+            }
         }
         return graph.drain(violations);
     }

@@ -41,7 +41,7 @@ public sealed interface Event {
     record Holds(Ref holder, List<Ref> promises) implements Event {}
 
     /** The vat asked to be woken once, when {@code needed} of the promises have settled or at the deadline. */
-    record Awaited(String id, List<Ref> promises, int needed, long deadlineMillis) implements Event {
+    record Awaited(String id, Ref object, List<Ref> promises, int needed, long deadlineMillis) implements Event {
         public static final long NEVER = Long.MAX_VALUE;
     }
 
@@ -53,6 +53,18 @@ public sealed interface Event {
 
     /** Someone asked for a vat to be ended. From some moment on, its calls and waits may come to nothing. */
     record Ended(String vat) implements Event {}
+
+    /** Sources may be slowed in this run, so one object's waits may fall behind the calls to another. */
+    record MayBePaced() implements Event {}
+
+    /**
+     * Connections may be cut in this run. Then any send may be refused, and any reference may arrive broken, with a cause
+     * that contains this text.
+     */
+    record MayBeCut(String cause) implements Event {}
+
+    /** The vat mended a reference that a cut may have broken. */
+    record Renewed(Ref ref) implements Event {}
 
     /** Money entered the system. */
     record Minted(long cents) implements Event {}

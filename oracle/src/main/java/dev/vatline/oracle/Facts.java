@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A history, indexed: who sent what, what was delivered, and where each promise leads. */
@@ -43,6 +44,9 @@ final class Facts {
     final Set<String> endedVats = new HashSet<>();
     final Map<Ref, String> makers = new HashMap<>();
 
+    boolean mayBePaced;
+    private @Nullable String cutCause;
+
     Facts(List<Step> history, Consumer<Violation> violations) {
         this.history = history;
         List<At<Event.Returned>> returns = new ArrayList<>();
@@ -66,6 +70,8 @@ final class Facts {
                     case Event.Created(Ref object) ->
                         makers.put(object, history.get(step).vat());
                     case Event.Ended(String vat) -> endedVats.add(vat);
+                    case Event.MayBePaced _ -> mayBePaced = true;
+                    case Event.MayBeCut(String cause) -> cutCause = cause;
                     default -> {}
                 }
             }
@@ -89,14 +95,18 @@ final class Facts {
 
     /** Of resolvers that race, the winner is one whose data someone saw. Whoever saw another's is then wrong. */
     private void pickWinners(List<At<Event.Resolved>> resolves) {
-        Set<Result> seen = new HashSet<>();
-        tellings.forEach(at -> seen.add(at.event.result()));
+        Set<String> seen = new HashSet<>();
+        tellings.forEach(at -> seen.add(textOf(at.event.result())));
         for (At<Event.Resolved> at : resolves) {
             Resolution rival = resolutions.get(at.event.promise());
-            if (rival == null || (!seen.contains(rival.result) && seen.contains(at.event.result()))) {
+            if (rival == null || (!seen.contains(textOf(rival.result)) && seen.contains(textOf(at.event.result())))) {
                 resolutions.put(at.event.promise(), new Resolution(at.event.result(), at));
             }
         }
+    }
+
+    private static String textOf(Result result) {
+        return result instanceof Result.Data data ? data.text() : "";
     }
 
     Chain follow(Ref start) {
@@ -113,6 +123,30 @@ final class Facts {
             next = resolution.result;
         }
         return new Chain(List.copyOf(promises), next);
+    }
+
+    boolean mayBeCut() {
+        return cutCause != null;
+    }
+
+    boolean isCut(Result result) {
+        return cutCause != null
+                && result instanceof Result.Failure failure
+                && failure.cause().contains(cutCause);
+    }
+
+    /** Whether references arrived as they were sent. One that a cut has broken arrives as a promise. */
+    boolean match(List<Ref> sent, List<Ref> arrived) {
+        return sent.size() == arrived.size()
+                && IntStream.range(0, sent.size())
+                        .allMatch(i -> sent.get(i).equals(arrived.get(i))
+                                || (mayBeCut() && arrived.get(i).isPromise()));
+    }
+
+    boolean match(@Nullable Result sent, Result arrived) {
+        return (sent instanceof Result.Data one && arrived instanceof Result.Data other)
+                ? one.text().equals(other.text()) && match(one.refs(), other.refs())
+                : arrived.equals(sent);
     }
 
     boolean mayHaveEnded(Ref object) {

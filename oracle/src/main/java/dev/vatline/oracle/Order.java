@@ -36,6 +36,9 @@ final class Order {
 
         final Map<String, List<Ref>> holdings = new HashMap<>();
         final Map<Ref, Integer> holders = new HashMap<>();
+        /** A reference on which a send was refused stays broken until it is renewed or let go. */
+        final Map<Ref, String> refused = new HashMap<>();
+
         final List<Ref> touched = new ArrayList<>();
 
         Past pastOf(Ref ref) {
@@ -59,6 +62,9 @@ final class Order {
         /** A promise that is let go and comes back starts a new fork. An object never forgets. */
         void endTurn() {
             for (Ref ref : touched) {
+                if (!holders.containsKey(ref)) {
+                    refused.remove(ref);
+                }
                 if (ref.isPromise() && !holders.containsKey(ref)) {
                     told.remove(ref);
                     pasts.put(ref, ownSends.getOrDefault(ref, Past.EMPTY));
@@ -99,6 +105,7 @@ final class Order {
             case Event.Holds(Ref holder, List<Ref> promises) -> view.hold(holder.name(), promises);
             case Event.Awaited awaited -> view.hold(awaited.id(), awaited.promises());
             case Event.Woken(String id, List<Ref> _) -> view.hold(id, List.of());
+            case Event.Renewed _ -> view.refused.clear();
             case Event.Cancelled(String id) -> view.hold(id, List.of());
             default -> {}
         }
@@ -111,7 +118,15 @@ final class Order {
     private void send(View view, Event.Sent sent) {
         Past before = view.pastOf(sent.target());
         Facts.At<Event.Delivered> delivery = facts.deliveries.get(sent.message());
-        if (delivery != null || !facts.throwers.containsKey(sent.message())) {
+        boolean isMissing = delivery == null && !facts.throwers.containsKey(sent.message());
+        String refused = view.refused.get(sent.target());
+        if (refused != null && delivery != null) {
+            violations.accept(Violation.of(Rule.ORDER, "{0} ran although {1} was refused", sent.message(), refused));
+        }
+        if (isMissing && facts.mayBeCut()) {
+            view.refused.put(sent.target(), sent.message());
+            view.touched.add(sent.target());
+        } else if (isMissing || delivery != null) {
             Past own = new Past(sent.message(), delivery == null ? Long.MAX_VALUE : delivery.rank());
             view.extend(sent.target(), own);
             view.ownSends.merge(sent.target(), own, Past::and);
@@ -131,12 +146,12 @@ final class Order {
             violations.accept(Violation.of(
                     Rule.ORDER, "{0} overtook {1} at {2}", delivered.message(), before.message, delivered.object()));
         }
-        receive(view, sent.event().arguments(), fork);
+        receive(view, delivered.arguments(), fork);
     }
 
     private void tell(View view, Event.Told told) {
         Facts.Chain chain = facts.follow(told.promise());
-        if (!told.result().equals(chain.end())) {
+        if (!facts.match(chain.end(), told.result())) {
             return; // a failure, which orders nothing, or a wrong result, which Results reports
         }
         if (told.result() instanceof Result.Reference(Ref object)) {
@@ -149,7 +164,7 @@ final class Order {
     }
 
     private static void receive(View view, List<Ref> refs, Fork fork) {
-        for (int i = 0; i < fork.passed.size(); i++) {
+        for (int i = 0; i < Math.min(refs.size(), fork.passed.size()); i++) {
             view.extend(refs.get(i), fork.passed.get(i));
         }
     }

@@ -23,8 +23,8 @@ public record Renaming(Map<Ref, Ref> commonNames) {
             case Event.Resolved(Ref promise, Result result) -> new Event.Resolved(ref(promise), result(result));
             case Event.Told(Ref promise, Result result) -> new Event.Told(ref(promise), result(result));
             case Event.Holds(Ref holder, List<Ref> promises) -> new Event.Holds(ref(holder), refs(promises));
-            case Event.Awaited(String id, List<Ref> promises, int needed, long deadlineMillis) ->
-                new Event.Awaited(id, refs(promises), needed, deadlineMillis);
+            case Event.Awaited(String id, Ref object, List<Ref> promises, int needed, long deadlineMillis) ->
+                new Event.Awaited(id, ref(object), refs(promises), needed, deadlineMillis);
             case Event.Woken(String id, List<Ref> untold) -> new Event.Woken(id, refs(untold));
             default -> event;
         };

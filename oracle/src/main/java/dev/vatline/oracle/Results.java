@@ -17,9 +17,10 @@ final class Results {
             Event.Told told = at.event();
             String vat = facts.stepOf(at).vat();
             Result end = facts.follow(told.promise()).end();
-            if (told.result() instanceof Result.Failure failure && (end == null || end instanceof Result.Failure)) {
+            if (told.result() instanceof Result.Failure failure
+                    && (end == null || end instanceof Result.Failure || facts.isCut(failure))) {
                 String cause = firstCause(facts, told.promise());
-                if (cause != null && !cause.equals(failure.cause())) {
+                if (cause != null && !facts.isCut(failure) && !cause.equals(failure.cause())) {
                     violations.accept(wrong(vat, told, cause));
                 }
                 Event.Sent call = facts.callsByResult.get(told.promise());
@@ -33,7 +34,7 @@ final class Results {
                             failure,
                             truths(facts, call)));
                 }
-            } else if (!told.result().equals(end)) {
+            } else if (!facts.match(end, told.result())) {
                 violations.accept(wrong(vat, told, end == null ? "broken" : end));
             }
         }
@@ -57,7 +58,7 @@ final class Results {
             return EnumSet.of(Certainty.THREW, Certainty.UNKNOWN);
         }
         if (object != null && facts.throwers.containsKey(call.message())) {
-            return ended ? EnumSet.allOf(Certainty.class) : EnumSet.of(Certainty.THREW);
+            return ended || facts.mayBeCut() ? EnumSet.allOf(Certainty.class) : EnumSet.of(Certainty.THREW);
         }
         return ended ? EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN) : EnumSet.of(Certainty.NOT_RUN);
     }

@@ -16,6 +16,11 @@ public final class Story {
     public static String explain(Violation violation, List<Step> history) {
         Facts facts = new Facts(history, _ -> {});
         Set<String> names = new HashSet<>(violation.subjects());
+        if (violation.subjects().stream().anyMatch(facts.sends::containsKey)) {
+            facts.deliveries
+                    .values()
+                    .forEach(at -> names.remove(at.event().object().name()));
+        }
         for (String subject : violation.subjects()) {
             Facts.At<Event.Sent> sent = facts.sends.get(subject);
             Facts.Chain chain = facts.follow(
@@ -72,6 +77,9 @@ public final class Story {
             case Event.Woken(String id, List<Ref> _) -> "wakes from " + id;
             case Event.Cancelled(String id) -> "cancels " + id;
             case Event.Ended(String vat) -> "ends " + vat;
+            case Event.MayBePaced _ -> "lowers the soft limit";
+            case Event.MayBeCut _ -> "lowers the hard cap";
+            case Event.Renewed(Ref ref) -> "renews " + ref;
             case Event.Minted(long cents) -> "mints " + cents;
             case Event.Balance(String account, long cents) -> "has " + cents + " cents in " + account;
             case Event.Counted(String table, long entries, long _) -> "counts " + entries + " in " + table;

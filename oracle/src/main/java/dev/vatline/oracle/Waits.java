@@ -48,7 +48,7 @@ final class Waits {
                 case Event.Awaited wait -> begin(wait, told);
                 case Event.Cancelled(String id) -> open.remove(id);
                 case Event.Woken(String id, List<Ref> untold) -> wake(id, untold, step.timeMillis());
-                case Event.Delivered delivered -> deliver(delivered.message());
+                case Event.Delivered delivered -> deliver(delivered.message(), delivered.object());
                 default -> {}
             }
         }
@@ -75,14 +75,15 @@ final class Waits {
         }
     }
 
-    private void deliver(String message) {
+    private void deliver(String message, Ref object) {
         Facts.At<Event.Sent> sent = facts.sends.get(message);
         if (sent == null || firstInLine.isEmpty()) {
             return;
         }
         for (Ref promise : facts.follow(sent.event().target()).promises()) {
             for (String id : firstInLine.getOrDefault(promise, List.of())) {
-                if (open.containsKey(id)) {
+                Event.Awaited wait = open.get(id);
+                if (wait != null && (!facts.mayBePaced || wait.object().equals(object))) {
                     violations.accept(Violation.of(
                             Rule.RESOLUTION_FIRST, "{0} came through {1} before {2} woke", message, promise, id));
                 }

@@ -36,7 +36,7 @@ final class Histories {
     }
 
     static Event awaited(String id, Ref promise) {
-        return new Event.Awaited(id, List.of(promise), 1, Event.Awaited.NEVER);
+        return new Event.Awaited(id, BOB, List.of(promise), 1, Event.Awaited.NEVER);
     }
 
     static Event woken(String id) {

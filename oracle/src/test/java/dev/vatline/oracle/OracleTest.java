@@ -122,7 +122,7 @@ class OracleTest {
 
     @Test
     void aWaitEndsOnceAndWhenItIsDue() {
-        Step timer = turn("ann", new Event.Awaited("w", List.of(), 1, 50));
+        Step timer = turn("ann", new Event.Awaited("w", BOB, List.of(), 1, 50));
         Step wake = new Step("ann", 50, woken("w"));
         assertThat(broken(timer, wake)).isEmpty();
         assertThat(broken(timer)).containsExactly(Rule.WAKING);
@@ -141,6 +141,22 @@ class OracleTest {
                 .isEmpty();
         assertThat(broken(opening, debit)).containsExactly(Rule.MONEY);
         assertThat(broken(turn("kernel", new Event.Counted("places", 1, 0)))).containsExactly(Rule.RETIREMENT);
+    }
+
+    @Test
+    void aCutMayRefuseASendButThenNoLaterOneRunsUntilItIsRenewed() {
+        Step cut = turn("operator", new Event.MayBeCut("was cut"));
+        Step second = turn("bank", got("m2", ACCOUNT));
+        Event first = called("m1", ACCOUNT, P);
+        assertThat(broken(cut, turn("ann", first, sent("m2", ACCOUNT)), second)).containsExactly(Rule.ORDER);
+        assertThat(broken(
+                        cut,
+                        turn("ann", first, new Event.Renewed(ACCOUNT), sent("m2", ACCOUNT)),
+                        second,
+                        failed(P, Certainty.NOT_RUN, "it was cut")))
+                .isEmpty();
+        assertThat(broken(cut, SEND, RUN, failed(P, Certainty.NOT_RUN, "it was cut")))
+                .containsExactly(Rule.RIGHT_RESULT);
     }
 
     private static Step failed(Ref promise, Certainty certainty, String cause) {

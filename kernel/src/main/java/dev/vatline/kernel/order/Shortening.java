@@ -39,6 +39,14 @@ public final class Shortening {
     }
 
     /**
+     * Settles a promise that a client has made and resolved in one request. The client treats it and the object as one
+     * reference from then on, so its next request must not find them apart.
+     */
+    public void settleOwn(long session, long promise, long object) {
+        settle(session, promise, new Outcome.Reference(object), Via.NONE, false);
+    }
+
+    /**
      * Settles an entry, and returns false if it had settled already. The outcome's references must be in the c-list.
      *
      * @param isAnswer whether the news is the answer to the entry's own watch

@@ -16,7 +16,9 @@ import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a client's requests. Each is one turn of its session's vat: all of its acts take effect, or none. */
@@ -102,8 +104,18 @@ final class Requests {
     }
 
     private void apply(Session session, List<Act> acts) {
+        Map<Long, Long> undecided = new HashMap<>();
+        boolean hasSettled = false;
         for (Act act : acts) {
             switch (act) {
+                case Act.MakePromise(long promise, long resolver) -> undecided.put(resolver, promise);
+                case Act.Resolve(long resolver, Outcome outcome) -> {
+                    Long promise = undecided.remove(resolver);
+                    if (promise != null && outcome instanceof Outcome.Reference(long name) && !Names.isPromise(name)) {
+                        protocol.shortening.settleOwn(session.id, promise, name);
+                        hasSettled = true;
+                    }
+                }
                 case Act.Keep(long name) -> keep(session, name);
                 case Act.Release(long name, int times) -> events.release(session, name, times);
                 case Act.Publish(String label, long object) -> rows.publish(session, label, object);
@@ -113,6 +125,11 @@ final class Requests {
                 }
                 case Act.Common _, Act.OfVat _ -> {}
             }
+        }
+        if (hasSettled) {
+            // The client must hear of it before it gets a call that came through it.
+            Vat vat = vats.edit(session.id);
+            vat.noticesFirst = vat.notices.tail();
         }
     }
 

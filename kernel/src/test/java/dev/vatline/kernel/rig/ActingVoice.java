@@ -57,6 +57,13 @@ abstract class ActingVoice implements Voice {
     }
 
     @Override
+    public Ref room(Ref ref) {
+        long promise = freshName(Names.Kind.PROMISE);
+        acts.add(new Act.AwaitRoom(Wording.name(ref), promise));
+        return Wording.ref(promise);
+    }
+
+    @Override
     public void resolve(Ref resolver, Result result) {
         acts.add(new Act.Resolve(Wording.name(resolver), Wording.outcome(result)));
     }

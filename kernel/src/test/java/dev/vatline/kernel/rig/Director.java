@@ -61,7 +61,12 @@ final class Director {
             roots.put(name, root);
             journal.add(name, 0, List.of(new Event.Created(root)));
         });
-        roots.values().forEach(this::start);
+        for (Ref root : roots.values()) {
+            start(root);
+            if (rig.has(Weather.CUTS)) {
+                rig.lull(); // or the director's own session would be cut
+            }
+        }
     }
 
     /** Ends a vat that handles no money. */

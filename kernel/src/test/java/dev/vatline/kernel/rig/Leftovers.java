@@ -2,6 +2,7 @@ package dev.vatline.kernel.rig;
 
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Recount;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Names;
@@ -19,6 +20,12 @@ public final class Leftovers {
             EnumSet.of(Space.HEADER, Space.LINKS, Space.ARRIVALS, Space.ENTRY_COUNTS, Space.VATS);
 
     private Leftovers() {}
+
+    static boolean isAnyonePaced(Rig rig) {
+        List<Key> paces = new ArrayList<>();
+        rig.machines.forEach(machine -> Space.PACES.forEach(machine.rows, (key, _) -> paces.add(key)));
+        return !paces.isEmpty();
+    }
 
     public static void recount(Rig rig) {
         rig.machines.forEach(Machine::checkAnomalies);

@@ -13,9 +13,10 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
         SplittableRandom dice = new SplittableRandom(~seed);
         int kernels = dice.nextInt(12) == 0 ? 1 : dice.nextInt(2, 7);
         Set<Weather> weather = EnumSet.allOf(Weather.class);
-        weather.removeIf(kind -> dice.nextInt(100) >= (kind == Weather.UNEVEN_LINKS ? 85 : 40));
-        return new Plan(
-                seed, kernels, Math.max(2, kernels + dice.nextInt(3)), dice.nextInt(3), weather, Temperament.of(seed));
+        weather.removeIf(
+                kind -> dice.nextInt(100) >= (kind == Weather.UNEVEN_LINKS ? 85 : kind == Weather.CUTS ? 15 : 40));
+        int clients = weather.contains(Weather.CUTS) ? 0 : dice.nextInt(3);
+        return new Plan(seed, kernels, Math.max(2, kernels + dice.nextInt(3)), clients, weather, Temperament.of(seed));
     }
 
     /** With fixed delays and no faults, the oracle also checks when each call arrives. */

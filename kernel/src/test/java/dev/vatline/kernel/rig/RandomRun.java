@@ -1,5 +1,6 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Names;
@@ -29,6 +30,7 @@ public final class RandomRun {
     private final Rig rig;
     private final Director director;
     private String failure;
+    
     private Punctuality.Report punctuality;
 
     private RandomRun(Plan plan, int cachedRows) {
@@ -36,6 +38,13 @@ public final class RandomRun {
         Settings settings = Settings.DEFAULT;
         settings = new Settings(
                 cachedRows, settings.lazyMillis(), settings.resendMillis(), HOUR_MILLIS, 2 * HOUR_MILLIS, HOUR_MILLIS);
+        if (plan.weather().contains(Weather.CUTS)) {
+            settings = settings.with(new Caps(500, 1500, plan.seed() % 2 == 0 ? 1500 : Long.MAX_VALUE, 20_000, 1000));
+            journal.add("operator", 0, List.of(new Event.MayBePaced(), new Event.MayBeCut("was cut")));
+        } else if (plan.weather().contains(Weather.PACING)) {
+            settings = settings.with(new Caps(300, Long.MAX_VALUE, Long.MAX_VALUE, 5000, 1000));
+            journal.add("operator", 0, List.of(new Event.MayBePaced()));
+        }
         rig = new Rig(
                 plan.seed(),
                 plan.kernels(),
@@ -80,6 +89,8 @@ public final class RandomRun {
         return punctuality;
     }
 
+    
+
     public Optional<String> failure() {
         return Optional.ofNullable(failure);
     }
@@ -105,6 +116,9 @@ public final class RandomRun {
         int lullAt = rig.dice.nextInt(2 * plan.temperament().ticks() + 2);
         for (int round = 0; round < 2 * plan.temperament().ticks() + 10; round++) {
             rig.clock.runFor(rig.dice.nextInt(plan.temperament().paceMillis() + 10));
+            if (plan.weather().isEmpty() && round % 50 == 49) {
+countUnderLoad();
+}
             strike();
             if (round == lullAt && !plan.weather().isEmpty()) {
                 checkLull();
@@ -151,10 +165,23 @@ public final class RandomRun {
     /** While programs still hold all sorts of things, the counts must be right and the tables no larger than they need. */
     private void checkLull() {
         rig.lull();
+        if (Leftovers.isAnyonePaced(rig)) {
+            return; // Pacing goes by the wall clock, so its calls are still on their way.
+        }
         Leftovers.recount(rig);
         long limit = ENTRIES_PER_PROMISE * Oracle.openPromises(journal.steps);
         Event count = new Event.Counted("the promise tables", rig.total(Census::promiseEntries), limit);
         journal.add("the cluster", rig.clock.wallMillis(), List.of(count));
+    }
+
+    /** With no pause, promises must still leave the tables within a second of their resolution. */
+    private void countUnderLoad() {
+        long nowMillis = rig.clock.wallMillis();
+        List<Step> earlier = journal.steps.stream().filter(step -> step.timeMillis() < nowMillis - 1000).toList();
+        long recent = journal.steps.size() - earlier.size();
+        long entries = rig.total(Census::promiseEntries);
+        long limit = Oracle.openPromises(earlier) * 2 + recent * 3;
+        journal.add("the cluster", nowMillis, List.of(new Event.Counted("the promise tables", entries, limit)));
     }
 
     /** A failure that nobody observed keeps its message, and so may keep a resolver that someone is waiting for. */

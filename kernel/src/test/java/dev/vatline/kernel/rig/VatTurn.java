@@ -102,6 +102,18 @@ final class VatTurn extends ActingVoice {
         }
 
         @Override
+        public long awaitCut(Result.Data message, Ref ref) {
+            long id = delivery.fresh(Names.Kind.RECORD);
+            acts.add(new Act.AwaitCut(id, Wording.name(self), Wording.value(message), Wording.name(ref)));
+            return id;
+        }
+
+        @Override
+        public void renew(Ref ref) {
+            acts.add(new Act.Renew(Wording.name(ref)));
+        }
+
+        @Override
         public void cancel(long wait) {
             acts.add(new Act.Cancel(wait));
         }

@@ -15,5 +15,9 @@ public enum Weather {
     TINY_CACHES,
     DISCONNECTS,
     TAKEOVERS,
-    ENDED_VATS
+    ENDED_VATS,
+    /** A soft limit of a message or two. */
+    PACING,
+    /** A hard cap of a few messages. It would end clients, so such a run has none. */
+    CUTS
 }

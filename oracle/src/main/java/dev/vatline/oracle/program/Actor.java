@@ -82,13 +82,13 @@ public final class Actor {
         visible.addAll(letter.refs());
         if (called) {
             voice.note(new Event.Delivered(letter.id(), stage.self(), arguments, hand.untold(visible)));
-        } else {
+        } else if (letter.purpose() != Purpose.CUT) {
             int waitedFor = letter.purpose() == Purpose.WAKE
                     ? (int) letter.amount()
-                    : letter.refs().size();
+                    : Math.min(1, letter.refs().size());
             voice.note(new Event.Woken(letter.id(), hand.untold(letter.refs().subList(0, waitedFor))));
-            memory.waits.remove(letter.id());
         }
+        memory.waits.remove(letter.id());
         visible.forEach(hand::look);
         memory.rights.addAll(letter.rights());
         new Shelf(hand).browse();
@@ -98,6 +98,7 @@ public final class Actor {
             case WAKE -> play(false);
             case PAY -> memory.sturdy ? credit() : DECLINED;
             case SETTLE -> settle();
+            case ROOM, CUT -> resume();
             case TICK -> tick();
             case CLOSE -> close();
             case THROW -> {
@@ -166,6 +167,12 @@ public final class Actor {
         return result;
     }
 
+    private Result resume() {
+        moves.renew(letter.refs().getLast());
+        moves.sendOn(letter.refs().getLast());
+        return Moves.NOTHING;
+    }
+
     private Result credit() {
         moves.changeBalance(letter.amount());
         return new Result.Data("paid-" + letter.id());
@@ -182,6 +189,7 @@ public final class Actor {
 
     private Result close() {
         moves.useRights();
+        moves.stopFearingCuts();
         new Shelf(hand).clear();
         memory.open = false;
         memory.anchors.clear();

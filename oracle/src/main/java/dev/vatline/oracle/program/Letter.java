@@ -19,6 +19,8 @@ record Letter(Purpose purpose, String id, int fuel, long amount, List<Ref> refs,
         TICK,
         WAKE,
         SETTLE,
+        ROOM,
+        CUT,
         CLOSE;
 
         boolean isCall() {

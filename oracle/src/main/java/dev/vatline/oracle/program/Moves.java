@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The things that a turn does at random, each noted in the history as it is done. */
 final class Moves {
     static final Result.Data NOTHING = new Result.Data("nothing");
+    private static final String CUT_PREFIX = "c";
     private static final long NEVER = Event.Awaited.NEVER;
 
     private final Hand hand;
@@ -38,7 +39,7 @@ final class Moves {
 
     void spendAll() {
         while (fuel > 0) {
-            if (!memory.rights.isEmpty() && hand.chance(20)) {
+            if (hand.chance(15 * memory.rights.size())) {
                 use(memory.rights.remove(hand.dice.nextInt(memory.rights.size())));
             }
             tidy();
@@ -53,6 +54,8 @@ final class Moves {
                 join();
             } else if (hand.chance(Habit.WAITS, 8)) {
                 await(List.of(hand.pick()), 1, NEVER);
+            } else if (hand.chance(Habit.BACKPRESSURE, 10)) {
+                mindTheConnection(hand.pick());
             } else if (memory.cents > 0 && hand.chance(Habit.PAYMENTS, 10)) {
                 pay();
             } else {
@@ -188,6 +191,38 @@ final class Moves {
         return new Result.Data(id("d"), refs);
     }
 
+    // Overload
+
+    /** A promise of room is only waited for. Calls behind it would keep their own connection full. */
+    private void mindTheConnection(Ref ref) {
+        fuel--;
+        if (hand.chance(50)) {
+            Ref room = voice.room(ref);
+            voice.note(new Event.Created(room));
+            voice.note(new Event.Resolved(room, new Result.Data("")));
+            save(new Letter(Purpose.ROOM, id("w"), 1, 0, List.of(room, ref), List.of()), List.of(room), 1, NEVER);
+        } else if (memory.open && hand.chance(60)) {
+            Letter letter = new Letter(Purpose.CUT, id(CUT_PREFIX), 1, 0, List.of(ref), List.of());
+            memory.waits.put(letter.id(), stage.awaitCut(letter.write(), ref));
+        } else {
+            renew(ref);
+        }
+    }
+
+    void renew(Ref ref) {
+        voice.note(new Event.Renewed(ref));
+        stage.renew(ref);
+    }
+
+    /** A wait for a cut that never comes would keep its object for ever. */
+    void stopFearingCuts() {
+        memory.waits.forEach((id, wait) -> {
+            if (id.startsWith(CUT_PREFIX)) {
+                stage.cancel(wait);
+            }
+        });
+    }
+
     // Waits
 
     private void join() {
@@ -219,7 +254,7 @@ final class Moves {
 
     private long save(Letter letter, List<Ref> promises, int needed, long deadlineMillis) {
         promises.forEach(hand::look);
-        voice.note(new Event.Awaited(letter.id(), promises, needed, deadlineMillis));
+        voice.note(new Event.Awaited(letter.id(), stage.self(), promises, needed, deadlineMillis));
         return stage.await(letter.write(), promises, needed, deadlineMillis);
     }
 

@@ -34,5 +34,10 @@ public interface Stage {
      */
     long await(Result.Data message, List<Ref> promises, int needed, long deadlineMillis);
 
+    /** Saves a message for when the connection to a reference is cut. Returns as {@link #await} does. */
+    long awaitCut(Result.Data message, Ref ref);
+
     void cancel(long wait);
+
+    void renew(Ref ref);
 }

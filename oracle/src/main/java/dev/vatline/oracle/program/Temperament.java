@@ -32,7 +32,8 @@ public record Temperament(long seed, int ticks, int paceMillis, int heatPercent,
         WAITS,
         JOINS_AND_TIMERS,
         FAILURES,
-        PAYMENTS
+        PAYMENTS,
+        BACKPRESSURE
     }
 
     public static Temperament of(long seed) {
@@ -63,13 +64,13 @@ public record Temperament(long seed, int ticks, int paceMillis, int heatPercent,
     /** Those with fewer ticks, or one habit less. */
     public List<Temperament> milder() {
         return Stream.concat(
-                        IntStream.range(1, ticks).mapToObj(this::withTicks),
+                        IntStream.range(1, ticks).mapToObj(fewer -> withPace(fewer, paceMillis)),
                         habits.stream().map(this::without))
                 .toList();
     }
 
-    public Temperament withTicks(int newTicks) {
-        return new Temperament(seed, newTicks, paceMillis, heatPercent, forgetPercent, habits);
+    public Temperament withPace(int newTicks, int newPaceMillis) {
+        return new Temperament(seed, newTicks, newPaceMillis, heatPercent, forgetPercent, habits);
     }
 
     /** About how long the programs go on acting of their own accord. */

@@ -159,6 +159,14 @@ public final class Troupe {
         }
 
         @Override
+        public long awaitCut(Result.Data message, Ref ref) {
+            return 0; // A cut ends a client, so it has nothing to wait for or to renew.
+        }
+
+        @Override
+        public void renew(Ref ref) {}
+
+        @Override
         public void cancel(long wait) {
             waits.remove(wait);
         }

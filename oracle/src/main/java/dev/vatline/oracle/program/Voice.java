@@ -28,6 +28,9 @@ public interface Voice {
 
     void resolve(Ref resolver, Result result);
 
+    /** A promise that resolves to empty data when the connection to a reference has room. */
+    Ref room(Ref ref);
+
     /** Null if the vat has not been told. */
     @Nullable
     Result outcome(Ref promise);

@@ -38,6 +38,13 @@ abstract class ApiVoice implements Voice {
 
     abstract Deferred<Parcel> newPromise();
 
+    abstract Promise<Void> roomFor(Performer reference);
+
+    @Override
+    public Ref room(Ref ref) {
+        return learn(roomFor(callable(ref)).as(Performer.class));
+    }
+
     @Override
     public long fresh() {
         return recorder.fresh();
@@ -80,7 +87,11 @@ abstract class ApiVoice implements Voice {
                     Result.Certainty.valueOf(failure.certainty().name()), failure.message());
         }
         Handle handle = handleOf(promise);
-        return handle.scope().outcome(handle) instanceof Outcome.Reference
+        Outcome outcome = handle.scope().outcome(handle);
+        if (Outcome.Data.NOTHING.equals(outcome)) {
+            return new Result.Data("");
+        }
+        return outcome instanceof Outcome.Reference
                 ? new Result.Reference(learn(promise.get()))
                 : unpack(References.<Parcel>promise(handle, Parcel.class).get());
     }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.oracle.program.Temperament;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
@@ -51,13 +52,28 @@ final class Outsider extends ApiVoice {
         Outsider outsider = new Outsider(recorder, process, sendsTogether, vats.getFirst());
         List<Ref> roots = vats.stream().map(client::await).map(outsider::learn).toList();
         Ref root = outsider.export();
-        outsider.troupe.add(root, Actor.firstState(setting.temperament(), false));
+        Temperament temperament = setting.temperament();
+        // A block of calls cannot ask for room.
+        outsider.troupe.add(root, Actor.firstState(sendsTogether ? temperament.without(Temperament.Habit.BACKPRESSURE) : temperament, false));
         outsider.turn(() -> {
             outsider.note(new Event.Created(root));
             outsider.tell(root, Actor.start("m" + recorder.fresh(), root, roots, outsider::note));
             return NOTHING;
         });
         return outsider;
+    }
+
+    /**
+     * Does what the garbage collector does in a real process, for resolvers, and returns whether there were any. The world
+     * must be quiet, or a copy of one could be on its way here.
+     */
+    boolean releaseDroppedResolvers() {
+        Set<Ref> kept = troupe.kept(Set.of());
+        List<Ref> dropped = known.keySet().stream()
+                .filter(ref -> ref.kind() == Ref.Kind.RESOLVER && !kept.contains(ref))
+                .toList();
+        dropped.forEach(resolver -> client.release(Objects.requireNonNull(known.remove(resolver))));
+        return !dropped.isEmpty();
     }
 
     private Ref export() {
@@ -124,9 +140,14 @@ final class Outsider extends ApiVoice {
         return newResults.getLast();
     }
 
-    @Override
+        @Override
     Deferred<Parcel> newPromise() {
         return client.newPromise();
+    }
+
+    @Override
+    Promise<Void> roomFor(Performer reference) {
+        return client.room(reference);
     }
 
     @Override

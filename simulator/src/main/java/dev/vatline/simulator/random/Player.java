@@ -59,6 +59,11 @@ final class Player extends Durable<Cues> implements Performer, Cues {
         }
 
         @Override
+        Promise<Void> roomFor(Performer reference) {
+            return Durable.room(reference);
+        }
+
+        @Override
         public long timeMillis() {
             return now().toEpochMilli();
         }
@@ -123,6 +128,18 @@ final class Player extends Durable<Cues> implements Performer, Cues {
             player.afterSome(needed, awaited, deadlineMillis == Event.Awaited.NEVER ? null : timeout)
                     .wake(parcel);
             return 0;
+        }
+
+        @Override
+        public long awaitCut(Result.Data message, Ref ref) {
+            Parcel parcel = speaker.pack(message);
+            return player.whenCut(speaker.callable(ref), cues -> cues.wake(parcel))
+                    .id();
+        }
+
+        @Override
+        public void renew(Ref ref) {
+            Durable.renew(speaker.callable(ref));
         }
 
         @Override

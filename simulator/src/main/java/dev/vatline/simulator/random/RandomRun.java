@@ -4,6 +4,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminClient;
@@ -23,8 +24,10 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Random programs on a whole simulated cluster, under faults. Then everything heals, and the oracle judges. */
 public final class RandomRun {
@@ -71,6 +74,9 @@ public final class RandomRun {
         SplittableRandom dice = world.random();
         Outsider director = setUp(world, dice);
 
+        if (setting.isPaced()) {
+            recorder.add(new Step("operator", 0, new Event.MayBePaced()));
+        }
         long spanMillis = setting.temperament().spanMillis();
         FaultSchedule schedule = world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(30, 400)));
         world.run(Duration.ofMillis(dice.nextLong(spanMillis + 200)));
@@ -89,7 +95,7 @@ public final class RandomRun {
         if (violations.isEmpty()) {
             outsiders.forEach(outsider -> outsider.client.close());
             world.assertTablesEmpty();
-        }
+                    }
         return violations;
     }
 
@@ -146,6 +152,8 @@ public final class RandomRun {
                     }
                 }
                 dismissals.forEach(world::await);
+            } else if (outsiders.stream().anyMatch(Outsider::releaseDroppedResolvers)) {
+                world.settle();
             } else if (census.continuations() > 0 || outsiders.stream().anyMatch(each -> each.troupe.isWaiting())) {
                 world.skip(LONGEST_TIMER);
             } else {

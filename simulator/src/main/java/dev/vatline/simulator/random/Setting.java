@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
 import dev.vatline.oracle.program.Temperament;
@@ -23,6 +24,7 @@ public record Setting(
         int clients,
         Set<Fault> faults,
         Temperament temperament) {
+    private static final Caps LOW_SOFT_LIMIT = new Caps(1000, Long.MAX_VALUE, Long.MAX_VALUE, 10_000, 100_000);
     private static final List<String> REGIONS = List.of("east", "west", "south");
 
     /** Without a number of nodes, the seed chooses from two to nine. Past three, a number is rounded up to fill the regions. */
@@ -46,6 +48,10 @@ public record Setting(
                 Temperament.of(seed));
     }
 
+    boolean isPaced() {
+        return seed % 4 == 0;
+    }
+
     List<String> regionNames() {
         return REGIONS.subList(0, regions);
     }
@@ -53,7 +59,7 @@ public record Setting(
     Plan plan() {
         SplittableRandom dice = new SplittableRandom(seed * 31);
         Plan plan = World.plan()
-                .seed(seed)
+                .seed(seed).programs(Player.class.getClassLoader())
                 .regions(regionNames().toArray(String[]::new))
                 .nodesPerRegion(nodesPerRegion)
                 .replicas(replicas)
@@ -66,12 +72,13 @@ public record Setting(
         }
         Settings usual = Settings.DEFAULT;
         return plan.settings(new Settings(
-                dice.nextBoolean() ? 2 : usual.cachedRows(),
-                usual.lazyMillis(),
-                usual.resendMillis(),
-                usual.sessionMillis(),
-                usual.lastingSessionMillis(),
-                usual.idempotencyMillis()));
+                        dice.nextBoolean() ? 2 : usual.cachedRows(),
+                        usual.lazyMillis(),
+                        usual.resendMillis(),
+                        usual.sessionMillis(),
+                        usual.lastingSessionMillis(),
+                        usual.idempotencyMillis())
+                .with(isPaced() ? LOW_SOFT_LIMIT : Caps.DEFAULT));
     }
 
     List<Setting> smaller() {

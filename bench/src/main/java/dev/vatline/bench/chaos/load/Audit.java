@@ -76,7 +76,8 @@ final class Audit {
                 List.of(
                         new Event.Delivered(message, object, List.of(other), List.of()),
                         new Event.Sent(Account.depositOf(message), other, List.of(), depositResult(message)),
-                        new Event.Awaited(step(message), List.of(depositResult(message)), 1, Event.Awaited.NEVER),
+                        new Event.Awaited(
+                                step(message), object, List.of(depositResult(message)), 1, Event.Awaited.NEVER),
                         returned(message, Names.resultOf(step(message))));
             case SETTLED ->
                 List.of(

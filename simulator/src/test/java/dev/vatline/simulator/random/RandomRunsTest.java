@@ -1,0 +1,65 @@
+package dev.vatline.simulator.random;
+
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.oracle.Ablation;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.OptionalInt;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Random programs on whole clusters, under every fault. */
+class RandomRunsTest {
+    private static final int SEEDS = 300;
+
+    /** Runs a seed inside a copy of the project. */
+    public static final class Symptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
+            return run(seed).symptom();
+        }
+    }
+
+    @Test
+    void everyPromiseHolds() {
+        Tally tally = Tally.of(1, SEEDS, Runtime.getRuntime().availableProcessors(), RandomRunsTest::run, _ -> {});
+        assertThat(tally.examples()).isEmpty();
+        assertThat(tally.runs()).isEqualTo(SEEDS);
+        assertThat(tally.deliveries()).isGreaterThan(50L * SEEDS);
+        assertThat(tally.faults()).isGreaterThan(5L * SEEDS);
+    }
+
+    @Test
+    void aSeedReproducesItsRunExactly() {
+        LongStream.rangeClosed(1, 8).parallel().forEach(seed -> assertThat(run(seed)).isEqualTo(run(seed)));
+    }
+
+    @Test
+    void aNodeThatSendsBeforeItCommitsIsCaught() throws ReflectiveOperationException {
+        ClassDesc leading = ClassDesc.of("dev.vatline.log.Leading");
+        ClassDesc runnable = ClassDesc.of(Runnable.class.getName());
+        ClassDesc doesNothing = ClassDesc.of(Thread.class.getName());
+        Ablation hasty = new Ablation(
+                "dev.vatline.log.Leading",
+                "commit",
+                code -> code.aload(0)
+                        .new_(doesNothing)
+                        .dup()
+                        .invokespecial(doesNothing, INIT_NAME, MTD_void)
+                        .invokevirtual(leading, Ablation.ORIGINAL, MethodTypeDesc.of(CD_void, runnable))
+                        .aload(1)
+                        .invokeinterface(runnable, "run", MTD_void)
+                        .return_());
+        LongFunction<String> symptom = hasty.copyOf(Symptom.class);
+        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(symptom).anyMatch(it -> it.startsWith("EXACTLY_ONCE"))).isTrue();
+    }
+
+    private static Verdict run(long seed) {
+        return RandomRun.of(Setting.of(seed, OptionalInt.empty()));
+    }
+}
