@@ -30,7 +30,7 @@ public final class RandomRun {
     private final Rig rig;
     private final Director director;
     private String failure;
-    
+
     private Punctuality.Report punctuality;
 
     private RandomRun(Plan plan, int cachedRows) {
@@ -89,8 +89,6 @@ public final class RandomRun {
         return punctuality;
     }
 
-    
-
     public Optional<String> failure() {
         return Optional.ofNullable(failure);
     }
@@ -117,8 +115,8 @@ public final class RandomRun {
         for (int round = 0; round < 2 * plan.temperament().ticks() + 10; round++) {
             rig.clock.runFor(rig.dice.nextInt(plan.temperament().paceMillis() + 10));
             if (plan.weather().isEmpty() && round % 50 == 49) {
-countUnderLoad();
-}
+                countUnderLoad();
+            }
             strike();
             if (round == lullAt && !plan.weather().isEmpty()) {
                 checkLull();
@@ -177,8 +175,10 @@ countUnderLoad();
     /** With no pause, promises must still leave the tables within a second of their resolution. */
     private void countUnderLoad() {
         long nowMillis = rig.clock.wallMillis();
-        List<Step> earlier = journal.steps.stream().filter(step -> step.timeMillis() < nowMillis - 1000).toList();
-        long recent = journal.steps.size() - earlier.size();
+        List<Step> earlier = journal.steps.stream()
+                .filter(step -> step.timeMillis() < nowMillis - 1000)
+                .toList();
+        long recent = (long) journal.steps.size() - earlier.size();
         long entries = rig.total(Census::promiseEntries);
         long limit = Oracle.openPromises(earlier) * 2 + recent * 3;
         journal.add("the cluster", nowMillis, List.of(new Event.Counted("the promise tables", entries, limit)));

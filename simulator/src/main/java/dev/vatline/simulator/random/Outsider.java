@@ -1,6 +1,5 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.oracle.program.Temperament;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
@@ -9,6 +8,7 @@ import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
 import dev.vatline.oracle.Step;
 import dev.vatline.oracle.program.Actor;
+import dev.vatline.oracle.program.Temperament;
 import dev.vatline.oracle.program.Troupe;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.random.Performer.Parcel;
@@ -54,7 +54,10 @@ final class Outsider extends ApiVoice {
         Ref root = outsider.export();
         Temperament temperament = setting.temperament();
         // A block of calls cannot ask for room.
-        outsider.troupe.add(root, Actor.firstState(sendsTogether ? temperament.without(Temperament.Habit.BACKPRESSURE) : temperament, false));
+        outsider.troupe.add(
+                root,
+                Actor.firstState(
+                        sendsTogether ? temperament.without(Temperament.Habit.BACKPRESSURE) : temperament, false));
         outsider.turn(() -> {
             outsider.note(new Event.Created(root));
             outsider.tell(root, Actor.start("m" + recorder.fresh(), root, roots, outsider::note));
@@ -140,7 +143,7 @@ final class Outsider extends ApiVoice {
         return newResults.getLast();
     }
 
-        @Override
+    @Override
     Deferred<Parcel> newPromise() {
         return client.newPromise();
     }

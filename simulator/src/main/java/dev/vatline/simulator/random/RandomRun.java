@@ -4,7 +4,6 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
-import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminClient;
@@ -24,10 +23,8 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 
 /** Random programs on a whole simulated cluster, under faults. Then everything heals, and the oracle judges. */
 public final class RandomRun {
@@ -95,7 +92,7 @@ public final class RandomRun {
         if (violations.isEmpty()) {
             outsiders.forEach(outsider -> outsider.client.close());
             world.assertTablesEmpty();
-                    }
+        }
         return violations;
     }
 

@@ -59,7 +59,8 @@ public record Setting(
     Plan plan() {
         SplittableRandom dice = new SplittableRandom(seed * 31);
         Plan plan = World.plan()
-                .seed(seed).programs(Player.class.getClassLoader())
+                .seed(seed)
+                .programs(Player.class.getClassLoader())
                 .regions(regionNames().toArray(String[]::new))
                 .nodesPerRegion(nodesPerRegion)
                 .replicas(replicas)

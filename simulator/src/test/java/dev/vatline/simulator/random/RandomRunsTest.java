@@ -36,7 +36,9 @@ class RandomRunsTest {
 
     @Test
     void aSeedReproducesItsRunExactly() {
-        LongStream.rangeClosed(1, 8).parallel().forEach(seed -> assertThat(run(seed)).isEqualTo(run(seed)));
+        LongStream.rangeClosed(1, 8)
+                .parallel()
+                .forEach(seed -> assertThat(run(seed)).isEqualTo(run(seed)));
     }
 
     @Test
@@ -56,7 +58,8 @@ class RandomRunsTest {
                         .invokeinterface(runnable, "run", MTD_void)
                         .return_());
         LongFunction<String> symptom = hasty.copyOf(Symptom.class);
-        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(symptom).anyMatch(it -> it.startsWith("EXACTLY_ONCE"))).isTrue();
+        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(symptom).anyMatch(it -> it.startsWith("EXACTLY_ONCE")))
+                .isTrue();
     }
 
     private static Verdict run(long seed) {
