@@ -182,5 +182,10 @@ final class Outsider extends ApiVoice {
         public void meet(Parcel references) {
             unpack(references);
         }
+
+        @Override
+        public void greet(List<Performer> others) {
+            others.forEach(other -> other.meet(new Parcel("", List.of())));
+        }
     }
 }

@@ -24,4 +24,7 @@ interface Performer extends Remote {
 
     /** Only reads the references, so that the history can match their names to those that their sender used. */
     void meet(Parcel references);
+
+    /** Sends each of the others an empty message, which opens the connections to them. */
+    void greet(List<Performer> others);
 }

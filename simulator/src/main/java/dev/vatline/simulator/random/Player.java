@@ -42,6 +42,11 @@ final class Player extends Durable<Cues> implements Performer, Cues {
     }
 
     @Override
+    public void greet(List<Performer> others) {
+        others.forEach(other -> other.meet(new Parcel("", List.of())));
+    }
+
+    @Override
     public void wake(Parcel message) {
         hear(message);
     }

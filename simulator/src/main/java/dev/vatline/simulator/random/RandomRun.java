@@ -10,6 +10,7 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Oracle;
+import dev.vatline.oracle.Punctuality;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Step;
 import dev.vatline.oracle.Story;
@@ -22,7 +23,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
@@ -36,6 +39,7 @@ public final class RandomRun {
     private final Setting setting;
     private final Recorder recorder = new Recorder();
     private final List<Outsider> outsiders = new ArrayList<>();
+    private final Map<String, Integer> homes = new HashMap<>(Map.of("director", -1));
     private List<Step> history = List.of();
     private long faults;
 
@@ -89,6 +93,10 @@ public final class RandomRun {
         comeToRest(world);
         history = recorder.history(world.kernelIds().stream().map(world::rows).toList());
         List<Violation> violations = Oracle.check(history);
+        if (violations.isEmpty() && setting.isTimed()) {
+            violations = Punctuality.check(history, homes, Setting.TIMED_DELAY.toMillis())
+                    .violations();
+        }
         if (violations.isEmpty()) {
             outsiders.forEach(outsider -> outsider.client.close());
             world.assertTablesEmpty();
@@ -106,12 +114,17 @@ public final class RandomRun {
                     Actor.firstState(setting.temperament(), isSturdy(vat)).text();
             int kernels = world.kernelIds().size();
             int kernel = kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
+            homes.put("v" + vat, kernel);
             made.add(client.create(
                     "v" + vat,
                     Performer.class,
                     Blueprint.of(Player.class, state).onKernel(kernel)));
         }
         List<Performer> vats = made.stream().map(client::await).toList();
+        if (setting.isTimed()) {
+            vats.forEach(vat -> vat.greet(vats));
+            world.settle();
+        }
         Outsider director = new Outsider(recorder, process, false, vats.getFirst());
         outsiders.add(director);
         List<Ref> roots = new ArrayList<>();
@@ -127,12 +140,13 @@ public final class RandomRun {
         for (Ref root : roots) {
             director.tell(root, Actor.start("m" + recorder.fresh(), root, roots, starts::add));
         }
-        recorder.add(new Step("director", 0, starts));
+        // A client is one hop further from every vat than its session is.
+        recorder.add(new Step("director", world.now().plus(Setting.TIMED_DELAY).toEpochMilli(), starts));
         return director;
     }
 
     private boolean isSturdy(int vat) {
-        return vat % 2 == 0 || setting.seed() % 3 != 0;
+        return vat % 2 == 0 || setting.seed() % 3 != 0 || setting.isTimed();
     }
 
     /** A failure that nobody observed keeps its message, and so may keep a resolver that someone is waiting for. */

@@ -7,6 +7,7 @@ import dev.vatline.oracle.program.Temperament;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -14,7 +15,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
 
-/** Everything that decides one random run. */
+/**
+ * Everything that decides one random run.
+ *
+ * @param isTimed whether it has fixed delays and no faults, so that the oracle can also check when each call arrives
+ */
 public record Setting(
         long seed,
         int regions,
@@ -23,13 +28,20 @@ public record Setting(
         int vats,
         int clients,
         Set<Fault> faults,
-        Temperament temperament) {
+        Temperament temperament,
+        boolean isTimed) {
+    static final Duration TIMED_DELAY = Duration.ofMillis(40);
+    private static final int TIMED_EVERY = 10;
     private static final Caps LOW_SOFT_LIMIT = new Caps(1000, Long.MAX_VALUE, Long.MAX_VALUE, 10_000, 100_000);
     private static final List<String> REGIONS = List.of("east", "west", "south");
 
     /** Without a number of nodes, the seed chooses from two to nine. Past three, a number is rounded up to fill the regions. */
     public static Setting of(long seed, OptionalInt nodes) {
         SplittableRandom dice = new SplittableRandom(~seed);
+        if (seed % TIMED_EVERY == 0 && nodes.isEmpty()) {
+            Temperament calm = Temperament.of(seed).without(Temperament.Habit.FAILURES);
+            return new Setting(seed, 3, dice.nextInt(1, 3), 1, dice.nextInt(3, 7), 0, Set.of(), calm, true);
+        }
         int count = nodes.orElse(new int[] {2, 3, 3, 3, 3, 3, 4, 6, 6, 9}[dice.nextInt(10)]);
         int replicas = count >= 3 && dice.nextInt(4) > 0 ? 3 : 1;
         int regions = count <= 3 && replicas == 3 && dice.nextBoolean() ? 1 : count == 4 ? 1 : Math.min(count, 3);
@@ -45,11 +57,12 @@ public record Setting(
                 vats,
                 dice.nextInt(3),
                 faults,
-                Temperament.of(seed));
+                Temperament.of(seed),
+                false);
     }
 
     boolean isPaced() {
-        return seed % 4 == 0;
+        return seed % 4 == 0 && !isTimed;
     }
 
     List<String> regionNames() {
@@ -68,7 +81,9 @@ public record Setting(
         if (replicas == 3 && regions == 3 && (nodesPerRegion < 3 || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
         }
-        if (dice.nextInt(3) > 0) {
+        if (isTimed) {
+            plan.delays(TIMED_DELAY, TIMED_DELAY).instantDisks().kernelsPerNode(1);
+        } else if (dice.nextInt(3) > 0) {
             plan.logTuning(LogTuning.TINY);
         }
         Settings usual = Settings.DEFAULT;
@@ -100,6 +115,7 @@ public record Setting(
     }
 
     private Setting with(int newVats, int newClients, Set<Fault> newFaults, Temperament newTemperament) {
-        return new Setting(seed, regions, nodesPerRegion, replicas, newVats, newClients, newFaults, newTemperament);
+        return new Setting(
+                seed, regions, nodesPerRegion, replicas, newVats, newClients, newFaults, newTemperament, isTimed);
     }
 }
