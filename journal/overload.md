@@ -30,4 +30,13 @@ after one flood.
 **Renewing mends the entry in place.** A second handle to the same object would need a second name, and references would no
 longer compare equal. The cost is that renewal is for the whole vat, which is also the unit of order.
 
-Hosts are exempt. A kernel's host looks names up for all its vats and clients, so slowing it for one would slow them all.
+Hosts are exempt. A kernel's host looks names up for all its vats and clients, so slowing it for one would slow them all. At first that left a hole: a vat that created vats in a region that was cut off was
+credited by its own host, and 3,000 creates put 31 MB in an outbox capped at 1 MB. Now the host's onward call carries the charge.
+
+**A flood below the soft limit still hurt others.** A link is first-in first-out, and sent 8 MiB a round trip. Behind one vat's
+62 MiB, another vat's call took 630 ms instead of 80 in the simulator. A second lane for bulk would fix it, since order comes
+from fences and not from links, but every position and watermark would need a lane. Instead, while a link that is moving has
+more than 6 MiB unacknowledged, its large senders and draining places wait at their source. The bystander is then under 130 ms.
+
+**Batches were bounded in rows only.** Releasing 1 GiB of 16 KiB calls ran a 512 MiB node out of memory in a second, because one
+batch could move any number of bytes. A batch now ends after 4 MiB.

@@ -5,28 +5,68 @@ import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Trace;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Who sends: one turn of a vat, or one request of a client.
- *
- * @param object the turn's object, or {@link Names#NONE} for a client
- * @param grant what a client may ask of hosts
- * @param debt gathers what it sends on connections that are past the soft limit
- */
-public record Actor(long vat, long object, @Nullable Trace trace, byte @Nullable [] grant, Debt debt) {
-    public static Actor ofTurn(long vat, long object, @Nullable Trace trace) {
-        return new Actor(vat, object, trace, null, new Debt());
+/** Who sends: one turn of a vat, or one request of a client. */
+public final class Actor {
+    private final long vat;
+    private final long object;
+    private final @Nullable Trace trace;
+    private final byte @Nullable [] grant;
+    private final Debt debt = new Debt();
+    private @Nullable Charge charge;
+
+    private Actor(long vat, long object, @Nullable Trace trace, byte @Nullable [] grant, @Nullable Charge charge) {
+        this.vat = vat;
+        this.object = object;
+        this.trace = trace;
+        this.grant = grant;
+        this.charge = charge;
+    }
+
+    /** {@code charge} is that of the call that this turn brings to its end, if any. */
+    public static Actor ofTurn(long vat, long object, @Nullable Trace trace, @Nullable Charge charge) {
+        return new Actor(vat, object, trace, null, charge);
     }
 
     public static Actor ofRequest(long session, @Nullable Trace trace, byte[] grant) {
-        return new Actor(session, Names.NONE, trace, grant, new Debt());
+        return new Actor(session, Names.NONE, trace, grant, null);
+    }
+
+    public long vat() {
+        return vat;
+    }
+
+    /** The turn's object, or {@link Names#NONE} for a client. */
+    public long object() {
+        return object;
+    }
+
+    public @Nullable Trace trace() {
+        return trace;
+    }
+
+    /** Gathers what it sends on crowded connections. */
+    public Debt debt() {
+        return debt;
     }
 
     public boolean isClient() {
         return object == Names.NONE;
     }
 
+    /** Takes the charge of the call that it serves, to credit it or to carry it further. */
+    public @Nullable Charge takeCharge() {
+        Charge taken = charge;
+        charge = null;
+        return taken;
+    }
+
+    /** What a client may ask of hosts. */
+    byte @Nullable [] grant() {
+        return grant;
+    }
+
     /** Its connection to a kernel. */
-    public int connection(int kernel) {
+    int connection(int kernel) {
         return isClient() ? Charge.SESSION : kernel;
     }
 }

@@ -57,7 +57,7 @@ public final class Relay {
         if (steps.sizeBytes() > Limits.FRAME_BYTES) {
             envelope.fill(new Frame.Count(draft.through.name, 0));
             transit.discard(steps);
-            replies.credit(draft.context);
+            replies.credit(draft.context.charge());
             return Position.NONE;
         }
         store.noteBytes(

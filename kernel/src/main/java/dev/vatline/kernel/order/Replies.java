@@ -3,7 +3,6 @@ package dev.vatline.kernel.order;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
-import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
@@ -18,6 +17,7 @@ import dev.vatline.kernel.turn.Outcome;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a call's outcome to its place and to its watcher. */
 public final class Replies {
@@ -58,13 +58,12 @@ public final class Replies {
     /** Ends a call that will never be delivered. */
     public void reject(Call call, Outcome.Failure cause) {
         transit.discard(call.steps());
-        credit(call.context());
+        credit(call.context().charge());
         fail(call.reply(), cause.asNotRun());
     }
 
     /** Lets a call's source know, in good time, that it is no longer under way. */
-    public void credit(Context context) {
-        Charge charge = context.charge();
+    public void credit(@Nullable Charge charge) {
         if (charge != null) {
             links.post(Names.maker(charge.vat()), Fence.NONE, false).fill(new Frame.Credit(charge));
         }

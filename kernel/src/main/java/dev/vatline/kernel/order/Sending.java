@@ -176,20 +176,21 @@ public final class Sending {
             relay.relay(draft, call.reply(), false);
         } else {
             transit.discard(rest);
-            replies.credit(call.context());
+            replies.credit(call.context().charge());
             replies.fail(
                     call.reply(),
                     known.outcome() instanceof Outcome.Failure failure ? failure.asNotRun() : Errors.notCallable());
         }
     }
 
-    /** A host works for all of its kernel's vats and clients, so it is neither slowed nor cut. */
+    /** A host works for all of its kernel's vats and clients, so it is neither slowed nor cut. Its sends count against whoever asked. */
     private Context context(Actor actor, Handle through, List<Value> messages) {
         long sizeBytes = 0;
         for (Value message : messages) {
             sizeBytes += message.sizeBytes();
         }
-        Charge charge = Names.isHost(actor.object()) ? null : connections.charge(actor, through.home, sizeBytes);
+        Charge charge =
+                Names.isHost(actor.object()) ? actor.takeCharge() : connections.charge(actor, through.home, sizeBytes);
         return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge);
     }
 

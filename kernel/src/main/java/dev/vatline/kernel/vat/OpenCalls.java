@@ -71,7 +71,7 @@ final class OpenCalls {
             session.deliveredBytes -= message(call).sizeBytes();
         }
         if (call.steps().rest() == null) {
-            protocol.replies.credit(call.context());
+            protocol.replies.credit(call.context().charge());
         }
         protocol.sending.answer(session.id, call, outcome);
         protocol.clists.unmention(session.id, message(call).references());

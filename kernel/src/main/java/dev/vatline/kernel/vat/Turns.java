@@ -56,9 +56,14 @@ final class Turns {
     void deliver(Vat vat, Call call) {
         Value message = call.steps().first().value();
         byte[] grant = Names.isHost(call.target()) ? call.context().grant() : null;
-        Actor actor = Actor.ofTurn(vat.id, call.target(), call.context().trace());
-        Turn turn = new View(vat, actor, message, false, grant).run();
         boolean isLast = call.steps().rest() == null;
+        Actor actor = Actor.ofTurn(
+                vat.id,
+                call.target(),
+                call.context().trace(),
+                isLast ? call.context().charge() : null);
+        Turn turn = new View(vat, actor, message, false, grant).run();
+
         if (turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
                 && isLast
@@ -68,14 +73,12 @@ final class Turns {
         } else if (!effects.apply(actor, turn.acts(), turn.outcome(), isLast ? call.reply() : null)) {
             sending.answer(vat.id, call, turn.outcome());
         }
-        if (isLast) {
-            replies.credit(call.context());
-        }
+        replies.credit(actor.takeCharge());
         pacing.charge(actor);
     }
 
     void resume(Vat vat, Continuation continuation) {
-        Actor actor = Actor.ofTurn(vat.id, continuation.object, continuation.trace);
+        Actor actor = Actor.ofTurn(vat.id, continuation.object, continuation.trace, null);
         Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
         effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
         pacing.charge(actor);
