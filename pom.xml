@@ -25,6 +25,7 @@
     <module>log</module>
     <module>node</module>
     <module>client</module>
+    <module>gateway</module>
     <module>simulator</module>
     <module>examples</module>
     <module>cluster</module>
@@ -80,6 +81,11 @@
       <dependency>
         <groupId>dev.vatline</groupId>
         <artifactId>vatline-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.vatline</groupId>
+        <artifactId>vatline-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,6 +19,10 @@
       <groupId>dev.vatline</groupId>
       <artifactId>vatline-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.vatline</groupId>
+      <artifactId>vatline-gateway</artifactId>
+    </dependency>
     <!-- Nodes get epoll and BoringSSL. Users' clients do not, and Netty then uses the JDK's own. -->
     <dependency>
       <groupId>io.netty</groupId>

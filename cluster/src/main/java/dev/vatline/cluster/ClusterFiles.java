@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
  *
  * <pre>
  * shape  conditions  java.options  authority.pem  authority.key  token
- * nodes/NAME/{node.toml, NAME.pem, NAME.key, pid, node.log, data/}
+ * nodes/NAME/{node.toml, web, NAME.pem, NAME.key, pid, node.log, data/}
  * </pre>
  */
 record ClusterFiles(Path folder) {
@@ -68,6 +69,10 @@ record ClusterFiles(Path folder) {
         return read("token");
     }
 
+    Address webAddress(String name) {
+        return Address.parse(read("nodes/" + name + "/web"));
+    }
+
     void found(ClusterPlan plan, Map<Address, Party> nodes) throws IOException {
         PrivateFiles.createFolder(folder);
         Instant now = Instant.now();
@@ -83,7 +88,14 @@ record ClusterFiles(Path folder) {
     /** Writes all that may differ from one start of the cluster to the next. */
     void configure(ClusterPlan plan, Map<Address, Party> nodes) throws IOException {
         String founding = founding(plan, nodes);
+        Iterator<Address> spare = Ports.free(2 * nodes.size()).stream()
+                .filter(address -> !nodes.containsKey(address))
+                .iterator();
         for (Party node : nodes.values()) {
+            Path web = node(node.name()).resolve("web");
+            if (!Files.exists(web)) {
+                Files.writeString(web, spare.next() + "\n");
+            }
             Files.writeString(config(node.name()), own(plan, node.name()) + founding);
         }
         Files.write(
@@ -105,7 +117,7 @@ record ClusterFiles(Path folder) {
         }
     }
 
-    private static String own(ClusterPlan plan, String name) {
+    private String own(ClusterPlan plan, String name) {
         String programs =
                 plan.programs().stream().map(jar -> quoted(jar.toString())).collect(Collectors.joining(", "));
         return """
@@ -119,7 +131,10 @@ record ClusterFiles(Path folder) {
                 certificate = "%1$s.pem"
                 key = "%1$s.key"
 
-                """.formatted(name, programs);
+                [web]
+                listen = "%3$s"
+
+                """.formatted(name, programs, webAddress(name));
     }
 
     private String founding(ClusterPlan plan, Map<Address, Party> nodes) {

@@ -181,8 +181,10 @@ public final class LocalCluster implements AutoCloseable {
         List<LocalNode> stopped =
                 nodes.stream().filter(node -> !node.isRunning()).toList();
         for (LocalNode node : stopped) {
-            if (!Ports.isFree(node.address())) {
-                throw new IllegalStateException("another program has taken " + node.name() + "'s " + node.address());
+            for (Address address : List.of(node.address(), node.webAddress())) {
+                if (!Ports.isFree(address)) {
+                    throw new IllegalStateException("another program has taken " + node.name() + "'s " + address);
+                }
             }
         }
         // Starting more JVMs at once than there are cores only makes each slower, until their peers give up on them.

@@ -6,6 +6,7 @@ import dev.vatline.platform.inject.Party;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,15 @@ public final class LocalNode {
 
     public Address address() {
         return address;
+    }
+
+    public Address webAddress() {
+        return files.webAddress(name());
+    }
+
+    /** Its web port, whose certificate is from the cluster's authority. */
+    public URI web() {
+        return URI.create("https://" + webAddress());
     }
 
     public Path configFile() {

@@ -1,5 +1,7 @@
 package dev.vatline.node;
 
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.Desk;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
@@ -20,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process of a cluster. It does no I/O of its own and starts no thread: all of that is in its {@link Machine}, so the
@@ -101,6 +104,16 @@ public final class Node implements Acceptor {
     /** The newest charter that this node has. */
     public Charter charter() {
         return self.charter();
+    }
+
+    /** The token that a secret belongs to, as far as this node has heard. Any thread may ask. */
+    public @Nullable Token token(String secret) {
+        return self.token(Tokens.digest(secret));
+    }
+
+    /** As {@link #token}, but asks the cluster about a secret that is not known here. It answers on the first loop. */
+    public void checkToken(String secret, TokenCheck.Asker asker) {
+        shards.getFirst().loop.execute(() -> TokenCheck.start(this, secret, asker));
     }
 
     /** Runs a task on the first loop once this node has been drained and removed from its cluster. */

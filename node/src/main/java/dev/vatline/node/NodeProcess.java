@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ public final class NodeProcess implements AutoCloseable {
     private final List<NettyLoop> loops = new ArrayList<>();
     private final Node node;
     private final Network.Port port;
+    private final @Nullable WebPort web;
     private boolean isClosed;
 
     private NodeProcess(NodeConfig config, Tls tls, DataFolder folder) {
@@ -57,6 +59,12 @@ public final class NodeProcess implements AutoCloseable {
         node = Node.start(config.name(), founding, config.tuning(), machine, map -> opener(map, programs), _ -> {});
         try {
             port = network.listen(config.listen(), loops.getFirst(), node);
+        } catch (RuntimeException e) {
+            stopNode();
+            throw e;
+        }
+        try {
+            web = config.web() == null ? null : new WebPort(node, config, config.web(), network, loops.getFirst());
         } catch (RuntimeException e) {
             stopNode();
             throw e;
@@ -100,6 +108,9 @@ public final class NodeProcess implements AutoCloseable {
         if (!isClosed) {
             isClosed = true;
             LOG.info("Stopping");
+            if (web != null) {
+                web.close();
+            }
             stopNode();
             port.close();
             folder.close();

@@ -18,13 +18,21 @@ final class LocalStatusCommand implements Callable<Integer> {
             String name,
             String region,
             String address,
+            String web,
             String state,
             @Nullable Long pid,
             long residentBytes) {
         static Row of(LocalNode node) {
             Long pid = node.process().map(ProcessHandle::pid).orElse(null);
             String state = pid == null ? "stopped" : node.isPaused() ? "paused" : "running";
-            return new Row(node.name(), node.region(), node.address().toString(), state, pid, node.residentBytes());
+            return new Row(
+                    node.name(),
+                    node.region(),
+                    node.address().toString(),
+                    node.web().toString(),
+                    state,
+                    pid,
+                    node.residentBytes());
         }
     }
 
@@ -76,12 +84,13 @@ final class LocalStatusCommand implements Callable<Integer> {
                 + cluster.shape().describe() + ".");
         status.problems().forEach(problem -> System.out.println("  " + problem));
         ClusterCommand.printConditions(cluster);
-        System.out.printf("%n%-12s %-16s %-8s %8s %8s%n", "NODE", "ADDRESS", "STATE", "PROCESS", "MEMORY");
+        System.out.printf("%n%-12s %-16s %-24s %-8s %8s %8s%n", "NODE", "ADDRESS", "WEB", "STATE", "PROCESS", "MEMORY");
         for (Row row : status.nodes()) {
             System.out.printf(
-                    "%-12s %-16s %-8s %8s %8s%n",
+                    "%-12s %-16s %-24s %-8s %8s %8s%n",
                     row.name(),
                     row.address(),
+                    row.web(),
                     row.state(),
                     row.pid() == null ? "-" : row.pid(),
                     row.pid() == null ? "-" : (row.residentBytes() >> 20) + " MiB");

@@ -76,6 +76,8 @@ final class UpCommand implements Callable<Integer> {
                 System.out.printf(
                         "Serving after %.1f s: %s.%n", (System.nanoTime() - startNanos) / 1e9, plan.describe());
                 ClusterCommand.printConditions(cluster);
+                System.out.println("The first node's web port is "
+                        + cluster.nodes().getFirst().web() + ".");
                 System.out.println("Logs and data are in " + folder + ". Stop it with: vatline cluster down");
             }
         }

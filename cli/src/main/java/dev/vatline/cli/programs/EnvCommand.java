@@ -20,6 +20,8 @@ public final class EnvCommand implements Callable<Integer> {
             String addresses =
                     options.addresses().stream().map(Object::toString).collect(Collectors.joining(","));
             System.out.println("export VATLINE_CONNECT=" + quote(addresses));
+            System.out.println("export VATLINE_WEB="
+                    + quote(cluster.nodes().getFirst().web().toString()));
             System.out.println("export VATLINE_AUTHORITY=" + quote(String.valueOf(options.authority())));
             System.out.println(
                     "export VATLINE_TOKEN=\"$(cat " + quote(cluster.tokenFile().toString()) + ")\"");

@@ -10,6 +10,7 @@ import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -47,6 +48,7 @@ public final class ConfigFile {
                 "programs",
                 "conditions",
                 "tls",
+                "web",
                 "cluster",
                 "limits",
                 "tuning");
@@ -64,16 +66,18 @@ public final class ConfigFile {
         }
         int cores = Runtime.getRuntime().availableProcessors();
         Section tls = top.section("tls", "authority", "certificate", "key");
+        Address listen = founder == null || top.has("listen") ? top.address("listen") : founder.address();
         return new NodeConfig(
                 name,
                 region,
-                founder == null || top.has("listen") ? top.address("listen") : founder.address(),
+                listen,
                 top.path("data"),
                 top.number("threads", Math.min(cores, founding.layout().kernelsPerNode()), 1, MAX_THREADS),
                 top.readableFiles("programs"),
                 top.has("conditions") ? top.path("conditions") : null,
                 new NodeConfig.TlsFiles(
                         tls.readableFile("authority"), tls.readableFile("certificate"), tls.readableFile("key")),
+                top.has("web") ? web(top, tls, listen) : null,
                 founding,
                 tuning(top));
     }
@@ -99,6 +103,24 @@ public final class ConfigFile {
                     .formatted(file, error.position().line(), Labels.printable(String.valueOf(error.getMessage()))));
         }
         return result;
+    }
+
+    private static NodeConfig.Web web(Section top, Section tls, Address taken) {
+        Section web = top.section("web", "listen", "tls", "certificate", "key", "threads", "max_connections");
+        Address listen = web.address("listen");
+        if (listen.equals(taken)) {
+            throw web.mistake("listen", "is where this node listens for its peers: the web port needs another");
+        }
+        boolean isSecure = web.flag("tls", true);
+        Section files = web.has("certificate") || web.has("key") ? web : tls;
+        if (!isSecure && files == web) {
+            throw web.mistake("tls", "is false, so web.certificate and web.key would not be used");
+        }
+        return new NodeConfig.Web(
+                listen,
+                isSecure ? new NodeConfig.Identity(files.readableFile("certificate"), files.readableFile("key")) : null,
+                web.number("threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), 1, MAX_THREADS),
+                web.number("max_connections", 10_000, 1, Integer.MAX_VALUE));
     }
 
     private static Charter founding(Section top) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param programs jars of programs to have built in, beside those that are deployed
  * @param conditions a file of delays, losses and partitions to inject
+ * @param web null if the node has no web port
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
  */
 public record NodeConfig(
@@ -23,8 +24,19 @@ public record NodeConfig(
         List<Path> programs,
         @Nullable Path conditions,
         TlsFiles tls,
+        @Nullable Web web,
         Charter founding,
         Tuning tuning) {
     /** The cluster authority's certificate, and this node's own certificate and key. */
     public record TlsFiles(Path authority, Path certificate, Path key) {}
+
+    /**
+     * The web port.
+     *
+     * @param identity what it shows to browsers, or null for plain HTTP
+     */
+    public record Web(Address listen, @Nullable Identity identity, int threads, int maxConnections) {}
+
+    /** A PEM certificate, with its chain, and its PKCS #8 key. */
+    public record Identity(Path certificate, Path key) {}
 }

@@ -100,7 +100,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     /** Runs a write after everything else in this round, so that one system call carries all that the round sent. */
-    void atEndOfRound(Runnable write) {
+    public void atEndOfRound(Runnable write) {
         if (rounds.inEventLoop()) {
             rounds.writes.add(write);
         } else {

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelException;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The real network: TCP with TLS 1.3, on {@link NettyLoop}s. It has no threads of its own, and any loop may use it. */
@@ -37,6 +38,11 @@ public final class NettyNetwork implements Network {
         NettyLoop owner = NettyLoop.of(loop);
         return new NettyPort(tls, owner, acceptor, new Strangers(owner, Strangers.MOST, Strangers.WAIT_NANOS))
                 .bind(address);
+    }
+
+    /** Listens for another protocol. The taker gets each socket on the loop, before it is registered with any. */
+    public static Port listenForSockets(Address address, NettyLoop loop, Consumer<Channel> taker) {
+        return new NettyPort(loop, taker).bind(address);
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,16 +23,21 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
     private static final Logger LOG = LoggerFactory.getLogger(NettyPort.class);
 
     private final Channel socket = Sockets.listening();
-    private final Tls tls;
     private final NettyLoop loop;
-    private final Acceptor acceptor;
-    private final Strangers strangers;
+    private final Consumer<Channel> taker;
 
     NettyPort(Tls tls, NettyLoop loop, Acceptor acceptor, Strangers strangers) {
-        this.tls = tls;
+        this(loop, channel -> {
+            var connection = new AcceptedConnection(channel, loop, acceptor, strangers);
+            strangers.add(connection);
+            channel.pipeline().addLast(tls.accepting(channel.alloc()), connection.attach(channel));
+            loop.eventLoop().register(channel);
+        });
+    }
+
+    NettyPort(NettyLoop loop, Consumer<Channel> taker) {
         this.loop = loop;
-        this.acceptor = acceptor;
-        this.strangers = strangers;
+        this.taker = taker;
     }
 
     NettyPort bind(Address address) {
@@ -52,11 +58,8 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel channel = (Channel) accepted;
-        var connection = new AcceptedConnection(channel, loop, acceptor, strangers);
-        strangers.add(connection);
         Sockets.tune(channel);
-        channel.pipeline().addLast(tls.accepting(channel.alloc()), connection.attach(channel));
-        loop.eventLoop().register(channel);
+        taker.accept(channel);
     }
 
     /** With no file handles left, accepting again at once would spin. */

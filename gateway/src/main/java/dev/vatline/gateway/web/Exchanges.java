@@ -1,0 +1,258 @@
+package dev.vatline.gateway.web;
+
+import dev.vatline.platform.Loop;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection's requests, one at a time. Nothing is read while a token is being checked, and no more than one read is
+ * kept while a request is being answered. Every wait for the other side has a deadline.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the socket.
+final class Exchanges extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Exchanges.class);
+    private static final long STRANGER_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long ADMITTED_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** After a refusal the rest of the body is read and dropped this long, or its sender might never see the answer. */
+    private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private sealed interface Stage {}
+
+    private enum Simple implements Stage {
+        IDLE,
+        CHECKING,
+        ANSWERING,
+        ENDING
+    }
+
+    private record Reading(
+            Routes.Route route,
+            HttpRequest head,
+            QueryStringDecoder target,
+            Request.@Nullable Bearer bearer,
+            ByteArrayOutputStream body)
+            implements Stage {}
+
+    private final Lobby lobby;
+    private final Channel socket;
+    private final Queue<Object> unread = new ArrayDeque<>();
+    private Stage stage = Simple.IDLE;
+    private Loop.Timer deadline = () -> {};
+    private boolean isDraining;
+    private boolean isShared;
+
+    Exchanges(Lobby lobby, Channel socket) {
+        this.lobby = lobby;
+        this.socket = socket;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        awaitPeer();
+        socket.read();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        unread.add(message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        drain();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        stage = Simple.ENDING;
+        deadline.cancel();
+        unread.forEach(ReferenceCountUtil::release);
+        unread.clear();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        LOG.debug("Closing {}", socket, failure);
+        socket.close();
+    }
+
+    private void drain() {
+        if (isDraining) {
+            return;
+        }
+        isDraining = true;
+        while (stage != Simple.CHECKING && stage != Simple.ANSWERING && !unread.isEmpty()) {
+            Object message = unread.remove();
+            try {
+                if (stage == Simple.IDLE && message instanceof HttpRequest head) {
+                    begin(head);
+                } else if (stage instanceof Reading reading && message instanceof HttpContent content) {
+                    gather(reading, content);
+                }
+            } catch (RuntimeException failure) {
+                refuse(failure);
+            } finally {
+                ReferenceCountUtil.release(message);
+            }
+        }
+        isDraining = false;
+        // This also goes on during an answer, to notice a caller who has gone.
+        if (unread.isEmpty() && stage != Simple.CHECKING) {
+            socket.read();
+        }
+    }
+
+    private void begin(HttpRequest head) {
+        isShared = false;
+        Throwable malformed = head.decoderResult().cause();
+        if (malformed != null) {
+            throw malformed instanceof TooLongFrameException
+                    ? new Rejection(431, "HeadTooLarge", String.valueOf(malformed.getMessage()))
+                    : new Rejection(400, "BadRequest", "this is not an HTTP/1.1 request");
+        }
+        QueryStringDecoder target = target(head);
+        List<Routes.Route> routes = lobby.routes.at(target.path());
+        isShared = routes.stream().anyMatch(Routes.Route::isShared);
+        Routes.Route route = Replies.choose(routes, head.method());
+        if (route.access() == Access.ANYONE) {
+            read(route, head, target, null);
+            return;
+        }
+        stage = Simple.CHECKING;
+        onLoop(Bearers.check(lobby.node, head.headers(), socket), bearer -> {
+            if (route.access() == Access.ADMINISTRATOR
+                    && !bearer.token().grant().administer()) {
+                throw new Rejection(403, "NotAllowed", "the token " + bearer + " has no right to administer");
+            }
+            if (!lobby.admit(socket)) {
+                throw new Rejection(503, "TooManyConnections", "this node has reached web.max_connections");
+            }
+            read(route, head, target, bearer);
+        });
+    }
+
+    private static QueryStringDecoder target(HttpRequest head) {
+        try {
+            var target = new QueryStringDecoder(head.uri());
+            var _ = target.path();
+            var _ = target.parameters();
+            return target;
+        } catch (IllegalArgumentException malformed) {
+            throw new Rejection(
+                    400, "BadRequest", "the address has a % that is not followed by two hexadecimal digits");
+        }
+    }
+
+    private void read(
+            Routes.Route route, HttpRequest head, QueryStringDecoder target, Request.@Nullable Bearer bearer) {
+        checkLength(route, HttpUtil.getContentLength(head, 0L));
+        if (HttpUtil.is100ContinueExpected(head)) {
+            socket.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+        stage = new Reading(route, head, target, bearer, new ByteArrayOutputStream());
+        if (bearer != null) {
+            awaitPeer();
+        }
+    }
+
+    private void gather(Reading reading, HttpContent content) {
+        if (content.decoderResult().isFailure()) {
+            throw new Rejection(400, "BadRequest", "the body is not framed as its headers say");
+        }
+        checkLength(
+                reading.route, reading.body.size() + (long) content.content().readableBytes());
+        reading.body.writeBytes(ByteBufUtil.getBytes(content.content()));
+        if (content instanceof LastHttpContent) {
+            stage = Simple.ANSWERING;
+            deadline.cancel();
+            var request = new Request(
+                    reading.head, reading.target, reading.body.toByteArray(), reading.bearer, lobby.loop, socket);
+            onLoop(Replies.ask(reading.route, request), reply -> answer(reading.head, reply));
+        }
+    }
+
+    private static void checkLength(Routes.Route route, long bytes) {
+        if (bytes > route.bodyBytes()) {
+            throw new Rejection(413, "BodyTooLarge", "a body here may have up to " + route.bodyBytes() + " bytes");
+        }
+    }
+
+    private void answer(HttpRequest head, Reply reply) {
+        switch (reply) {
+            case Reply.Upgrade upgrade -> Replies.upgrade(socket, head, upgrade, this);
+            case Reply.Content content -> {
+                boolean keepsAlive = HttpUtil.isKeepAlive(head);
+                awaitPeer();
+                socket.writeAndFlush(Replies.response(content, isShared, keepsAlive))
+                        .addListener(written -> {
+                            if (written.isSuccess() && keepsAlive) {
+                                stage = Simple.IDLE;
+                                drain();
+                            } else {
+                                socket.close();
+                            }
+                        });
+            }
+        }
+    }
+
+    private void refuse(Throwable failure) {
+        stage = Simple.ENDING;
+        socket.writeAndFlush(Replies.response(Replies.of(failure), isShared, false));
+        closeAfter(LINGER_NANOS);
+    }
+
+    private <T> void onLoop(CompletionStage<T> step, Consumer<T> then) {
+        step.whenComplete((value, failure) -> {
+            Runnable next = () -> {
+                try {
+                    if (stage != Simple.ENDING && failure == null) {
+                        then.accept(value);
+                    } else if (stage != Simple.ENDING) {
+                        refuse(failure);
+                    }
+                } catch (RuntimeException thrown) {
+                    refuse(thrown);
+                }
+                drain();
+            };
+            if (lobby.loop.isCurrentThread()) {
+                next.run();
+            } else {
+                lobby.loop.execute(next);
+            }
+        });
+    }
+
+    private void awaitPeer() {
+        closeAfter(lobby.isStranger(socket) ? STRANGER_NANOS : ADMITTED_NANOS);
+    }
+
+    private void closeAfter(long nanos) {
+        deadline.cancel();
+        deadline = lobby.loop.schedule(nanos, socket::close);
+    }
+}

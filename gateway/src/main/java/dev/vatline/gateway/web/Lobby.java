@@ -1,0 +1,76 @@
+package dev.vatline.gateway.web;
+
+import dev.vatline.node.Node;
+import dev.vatline.node.WebPort;
+import dev.vatline.platform.netty.NettyLoop;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop's connections, bounded in number. A connection is a stranger until it has shown a token. When there are too
+ * many strangers the oldest goes, so holding connections open cannot keep others out.
+ */
+final class Lobby {
+    private static final int MOST_STRANGERS = 1024;
+    private static final int LINE_BYTES = 4 << 10;
+    private static final int HEADER_BYTES = 16 << 10;
+
+    final Node node;
+    final Routes routes;
+    final NettyLoop loop;
+
+    private final @Nullable SslContext tls;
+    private final int mostStrangers;
+    private final int mostAdmitted;
+    private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
+    private int admitted;
+
+    Lobby(WebPort.Site site, Routes routes, @Nullable SslContext tls, NettyLoop loop) {
+        this.node = site.node();
+        this.routes = routes;
+        this.tls = tls;
+        this.loop = loop;
+        mostStrangers = Math.ceilDiv(MOST_STRANGERS, site.web().threads());
+        mostAdmitted = Math.ceilDiv(site.web().maxConnections(), site.web().threads());
+    }
+
+    void enter(Channel socket) {
+        if (strangers.size() == mostStrangers) {
+            var _ = strangers.removeFirst().close();
+        }
+        strangers.add(socket);
+        var _ = socket.closeFuture().addListener(_ -> strangers.remove(socket));
+        socket.config().setAutoRead(false);
+        if (tls != null) {
+            socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+        }
+        var limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(LINE_BYTES)
+                .setMaxHeaderSize(HEADER_BYTES)
+                .setMaxChunkSize(1 << 20);
+        socket.pipeline().addLast(new HttpServerCodec(limits), new Exchanges(this, socket));
+        var _ = loop.eventLoop().register(socket);
+    }
+
+    /** False if there is no room. */
+    boolean admit(Channel socket) {
+        if (strangers.contains(socket)) {
+            if (admitted == mostAdmitted) {
+                return false;
+            }
+            strangers.remove(socket);
+            admitted++;
+            var _ = socket.closeFuture().addListener(_ -> admitted--);
+        }
+        return true;
+    }
+
+    boolean isStranger(Channel socket) {
+        return strangers.contains(socket);
+    }
+}

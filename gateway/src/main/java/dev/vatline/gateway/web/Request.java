@@ -1,0 +1,50 @@
+package dev.vatline.gateway.web;
+
+import dev.vatline.node.access.Token;
+import dev.vatline.platform.netty.NettyLoop;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One whole HTTP request.
+ *
+ * @param bearer null on a route that is open to anyone
+ * @param socket closes if the caller goes away
+ */
+public record Request(
+        HttpRequest head,
+        QueryStringDecoder target,
+        byte[] body,
+        @Nullable Bearer bearer,
+        NettyLoop loop,
+        Channel socket) {
+    /** A secret that the node accepted, and the token that it belongs to. */
+    public record Bearer(Token token, String secret) {
+        @Override
+        public String toString() {
+            return token.name();
+        }
+    }
+
+    public String path() {
+        return target.path();
+    }
+
+    public @Nullable String parameter(String name) {
+        List<String> values = target.parameters().get(name);
+        return values == null ? null : values.getFirst();
+    }
+
+    public @Nullable String header(String name) {
+        return head.headers().get(name);
+    }
+
+    /** Only on a route that needs a token. */
+    public Bearer caller() {
+        return Objects.requireNonNull(bearer, "this route is open to anyone");
+    }
+}

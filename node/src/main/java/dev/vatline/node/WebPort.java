@@ -1,0 +1,85 @@
+package dev.vatline.node;
+
+import dev.vatline.node.config.NodeConfig;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Network;
+import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.platform.netty.NettyNetwork;
+import dev.vatline.platform.tls.WebTls;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import java.util.ServiceLoader;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's second port, for HTTP. Until somebody connects it is only a listening socket, so it costs an idle node no
+ * thread, no classes and no time at the start.
+ */
+public final class WebPort implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(WebPort.class);
+
+    /** What serves the port. It is made of clients of the node, so it is in a later module, and is found as a service. */
+    public interface Server {
+        /** Returns quickly, because it runs on a loop of the node. */
+        void start(Site site);
+
+        /** Takes a socket that is not registered with a loop. */
+        void accept(Channel socket);
+
+        void close();
+    }
+
+    /**
+     * The node that a server stands in front of.
+     *
+     * @param dialer reaches any node, as this one does
+     * @param tls gives null for plain HTTP
+     */
+    public record Site(
+            Node node, NodeConfig config, NodeConfig.Web web, Dialer dialer, Supplier<@Nullable SslContext> tls) {}
+
+    private final Site site;
+    private final Network.Port port;
+    private volatile @Nullable Server server;
+
+    WebPort(Node node, NodeConfig config, NodeConfig.Web web, Dialer dialer, NettyLoop loop) {
+        site = new Site(node, config, web, dialer, tls(config, web.identity()));
+        port = NettyNetwork.listenForSockets(web.listen(), loop, this::accept);
+        LOG.info("The web port is {}://{}", web.identity() == null ? "http" : "https", web.listen());
+    }
+
+    @Override
+    public void close() {
+        port.close();
+        Server started = server;
+        if (started != null) {
+            started.close();
+        }
+    }
+
+    private void accept(Channel socket) {
+        Server started = server;
+        if (started == null) {
+            started = ServiceLoader.load(Server.class).findFirst().orElseThrow();
+            started.start(site);
+            server = started;
+        }
+        started.accept(socket);
+    }
+
+    /** The node's own certificate has been checked already. Any other is read now, so that a bad one stops the start. */
+    private static Supplier<@Nullable SslContext> tls(NodeConfig config, NodeConfig.@Nullable Identity identity) {
+        if (identity == null) {
+            return () -> null;
+        }
+        if (identity.equals(
+                new NodeConfig.Identity(config.tls().certificate(), config.tls().key()))) {
+            return () -> WebTls.context(identity.certificate(), identity.key());
+        }
+        SslContext context = WebTls.context(identity.certificate(), identity.key());
+        return () -> context;
+    }
+}
