@@ -23,8 +23,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientPort implements Connection.Listener, KernelDriver.Client {
     private static final long REASSURE_NANOS = 200_000_000;
+
+    /** Long enough for a replica that has handed over to hear from its successor, and so to name it. */
+    private static final long SUCCESSOR_NANOS = 20_000_000;
+
+    /** A replica that knows of no leader for longer than this may be cut off, and the others may know better. */
+    private static final long ELECTION_NANOS = 500_000_000;
+
     private static final int MAX_IDLE_TICKS = 60;
-    private static final int MAX_ELECTION_TICKS = 2;
+
     private static final long MAX_EARLY_BYTES = 4 << 20;
     private static final int PACKET_OVERHEAD_BYTES = 32;
 
@@ -54,7 +61,6 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     private Loop.@Nullable Timer reassurance;
     private long earlyBytes;
     private int idleTicks;
-    private int waitingTicks;
 
     private ClientPort(Node node, Accepted connection, Token token) {
         this.node = node;
@@ -114,7 +120,13 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
 
     @Override
     public void detached() {
-        redirect(ClusterMap.NOBODY);
+        if (stage instanceof Attached(KernelDriver driver, long _)) {
+            shard.loop.schedule(
+                    SUCCESSOR_NANOS,
+                    () -> redirect(shard.hosts.leaderOf(driver.id()).node()));
+        } else {
+            redirect(ClusterMap.NOBODY);
+        }
     }
 
     void serve(KernelDriver driver) {
@@ -156,8 +168,6 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     void tick() {
         if (++idleTicks > MAX_IDLE_TICKS) {
             refuse(Cause.UNAVAILABLE, "the client sent nothing for " + MAX_IDLE_TICKS + " seconds");
-        } else if (stage instanceof Waiting && ++waitingTicks > MAX_ELECTION_TICKS) {
-            redirect(ClusterMap.NOBODY);
         }
     }
 
@@ -192,6 +202,11 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
             } else if (stage instanceof Waiting) {
                 owner.clients.add(this);
                 host.attach(this);
+                owner.loop.schedule(ELECTION_NANOS, () -> {
+                    if (stage instanceof Waiting) {
+                        redirect(ClusterMap.NOBODY);
+                    }
+                });
             }
         });
         connection.moveTo(owner.loop, this);

@@ -42,6 +42,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     private @Nullable KernelDriver driver;
     private @Nullable Keeper keeper;
     private int term;
+    private long resignedTerm = -1;
     private String problem = "";
     private boolean isClosed;
 
@@ -73,8 +74,8 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     /** It names itself only once it can take packets, so that whoever is told to send them again may do so at once. */
     PeerMessage.Leader leader() {
         int leader = replica.leader();
-        return new PeerMessage.Leader(
-                group, leader == self && !isServing() ? ClusterMap.NOBODY : leader, replica.term());
+        boolean isReady = leader == self ? isServing() : replica.term() != resignedTerm;
+        return new PeerMessage.Leader(group, isReady ? leader : ClusterMap.NOBODY, replica.term());
     }
 
     void follow(Seat seat) {
@@ -88,6 +89,13 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
 
     void connectionLost(int member) {
         replica.connectionLost(member);
+    }
+
+    void leaderResigned(int leader, long ofTerm) {
+        if (replica.leader() == leader && replica.term() == ofTerm) {
+            resignedTerm = ofTerm;
+            replica.connectionLost(leader);
+        }
     }
 
     boolean overrideGate() {
@@ -105,7 +113,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
             client.serve(driver);
         } else if (!problem.isEmpty() && replica.leader() == self) {
             client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is not serving: " + problem);
-        } else if (leader != ClusterMap.NOBODY || isClosed) {
+        } else if (leader != ClusterMap.NOBODY || isClosed || replica.status().role() == ReplicaStatus.Role.FAILED) {
             client.redirect(leader);
         } else {
             waitingClients.add(client);
@@ -198,6 +206,9 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         if (isServing()) {
             LOG.info("No longer leading {}", Charter.show(group));
         }
+        if (leadership != null && replica.term() <= term) {
+            tellResigned();
+        }
         leadership = null;
         problem = "";
         stopServing();
@@ -239,6 +250,15 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                 replica.handOver(() -> shard.hosts.reopen(this));
             }
         });
+    }
+
+    private void tellResigned() {
+        Seat seat = node.self.charter().seat(group);
+        for (int holder : seat == null ? List.<Integer>of() : seat.holders()) {
+            if (holder != self) {
+                shard.channels.send(holder, Lane.REPLICATION, new PeerMessage.Resigned(group, term), false);
+            }
+        }
     }
 
     private boolean isServing() {

@@ -197,6 +197,11 @@ final class Shard implements Channels.Events {
                     host.receive(sender.node(), replication.packet());
                 }
             }
+            case PeerMessage.Resigned resigned -> {
+                if (host != null) {
+                    host.leaderResigned(sender.node(), resigned.term());
+                }
+            }
             case LinkPacket link when driver != null -> deliver(sender, link, driver);
             case LinkPacket _, PeerMessage.WhoLeads _ -> sender.reply(hosts.leaderOf(message.group()));
         }

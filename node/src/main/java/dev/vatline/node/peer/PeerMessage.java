@@ -50,6 +50,9 @@ public sealed interface PeerMessage {
 
     record WhoLeads(int group) implements ForGroup {}
 
+    /** The leader of this term has stepped down with no successor, so its followers need not wait for its silence. */
+    record Resigned(int group, long term) implements ForGroup {}
+
     /** Answers {@link WhoLeads}, and any packet that was sent to a replica that does not lead. */
     record Leader(int group, int node, long term) implements PeerMessage {}
 
@@ -100,6 +103,7 @@ public sealed interface PeerMessage {
             case WhoLeads(int group) -> out.tag(4).number(group);
             case Leader leader ->
                 out.tag(5).number(leader.group).number(leader.node + 1L).number(leader.term);
+            case Resigned(int group, long term) -> out.tag(14).number(group).number(term);
             case Lossy _ -> out.tag(6);
             case CheckIn _ -> out.tag(7);
             case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
@@ -148,6 +152,7 @@ public sealed interface PeerMessage {
             case Tags.REPLICATION -> new Replication(in.count(), in.bytes());
             case 4 -> new WhoLeads(in.count());
             case 5 -> new Leader(in.count(), in.count() - 1, in.number());
+            case 14 -> new Resigned(in.count(), in.number());
             case 6 -> new Lossy();
             case 7 -> new CheckIn();
             case 8 -> new Fetch(in.number());

@@ -27,7 +27,7 @@ public sealed interface ToNode {
     /**
      * Joins this connection to a kernel, once. {@link Packet}s may follow at once. If this node does not lead the kernel,
      * now or later, it says {@link FromNode.Redirect} and closes the connection. While it holds a replica and an election
-     * is running, it keeps what arrives until there is a leader.
+     * is running, it keeps what arrives for a moment, in case that ends.
      */
     record Attach(int kernel) implements ToNode {}
 

@@ -28,7 +28,9 @@ class FailoverTest {
         KILLED,
         DESTROYED,
         PAUSED,
-        CUT_OFF
+        CUT_OFF,
+        DEAF,
+        DISK_FULL
     }
 
     @ParameterizedTest
@@ -43,6 +45,8 @@ class FailoverTest {
                 case KILLED -> victim.crash();
                 case DESTROYED -> victim.destroy();
                 case PAUSED -> victim.pause();
+                case DEAF -> world.network().block(world.hosts(), List.of(victim.host()));
+                case DISK_FULL -> victim.fillDisk(true);
                 case CUT_OFF -> world.network().partition(List.of(victim.host()), world.hosts());
             }
             world.run(Duration.ofSeconds(7));

@@ -58,7 +58,7 @@ class MembershipTest {
         }
 
         operator.awaitHealthy();
-        finishWithin(Duration.ofSeconds(2));
+        finishWithin(Duration.ofMillis(500));
     }
 
     @Test
