@@ -35,6 +35,9 @@ public final class Ledger extends Durable<LedgerSteps> implements Account, Ledge
 
     @Override
     public void payEvery(Duration interval, Account payee, long cents) {
+        if (interval.compareTo(Duration.ofMinutes(1)) < 0) {
+            throw new Refusal("a standing order pays at most once a minute");
+        }
         after(interval).fallDue(interval, payee, cents);
     }
 

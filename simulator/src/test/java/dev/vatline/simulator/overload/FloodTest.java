@@ -70,6 +70,24 @@ class FloodTest {
         assertThat(works.client.await(pump.ask(otherKernel))).isZero();
     }
 
+    /** The sender's own kernel takes each request at once, and passes it on. */
+    @Test
+    void aFloodThroughTheDirectoryIsSlowedAndCutLikeAnyOther() {
+        Waterworks works = new Waterworks(SMALL);
+        Flooder pump = works.pumpOn(0);
+        works.world.isolate("west");
+        works.world.isolate("south");
+
+        pump.found(3_000, 10_000);
+        works.world.run(Duration.ofMinutes(1));
+
+        assertThat(works.backlogs(0)).anyMatch(Backlog::isCut);
+        assertThat(works.world.allRows(0).stream()
+                        .mapToLong(row -> row.value().length)
+                        .sum())
+                .isLessThan(2 * SMALL.hardBytes());
+    }
+
     /** Pacing acts between turns, so only the cap can stop this. */
     @Test
     void oneHugeTurnIsCutAtTheCap() {

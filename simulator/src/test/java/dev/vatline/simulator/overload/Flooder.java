@@ -22,6 +22,9 @@ interface Flooder extends Remote {
     /** Floods another's dam, and only then asks it to open. */
     Promise<Void> floodThenOpen(Flooder keeper, Sink beyond, Flood flood);
 
+    /** Asks the directory for a new vat in the west every millisecond, with a large argument. */
+    void found(int vats, int bytes);
+
     /** One call, with nothing else under way. */
     Promise<Integer> ask(Sink sink);
 

@@ -1,10 +1,12 @@
 package dev.vatline.simulator.overload;
 
+import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Resolver;
+import java.time.Duration;
 
 final class Pump extends Durable<PumpSteps> implements Flooder, PumpSteps {
     private Resolver<Sink> gate;
@@ -62,6 +64,18 @@ final class Pump extends Durable<PumpSteps> implements Flooder, PumpSteps {
     @Override
     public void release(Flooder keeper, Sink beyond) {
         keeper.open(beyond);
+    }
+
+    @Override
+    public void found(int vats, int bytes) {
+        directory()
+                .create(
+                        "new " + vats,
+                        Sink.class,
+                        Blueprint.of(Counter.class, (Object) new byte[bytes]).inRegion("west"));
+        if (vats > 1) {
+            after(Duration.ofMillis(1)).found(vats - 1, bytes);
+        }
     }
 
     @Override

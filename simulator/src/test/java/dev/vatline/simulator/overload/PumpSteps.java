@@ -5,6 +5,8 @@ import dev.vatline.api.Promise;
 interface PumpSteps {
     Promise<Void> pump(Sink target, Flooder.Flood flood);
 
+    void found(int vats, int bytes);
+
     void count(Promise<Void> result);
 
     void release(Flooder keeper, Sink beyond);

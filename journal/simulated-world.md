@@ -1,0 +1,81 @@
+# The simulated world
+
+**Problem.** Ordering and recovery bugs need a rare interleaving, and one that cannot be repeated cannot be fixed. So the
+production node, log, kernel, runtime and client must run in one thread under a seed. Users need the same thing for their
+own vats, so there is one class, `World`, and no separate test kit that could drift from it.
+
+**Speed.** 1,000 worlds of three nodes, each with two simulated seconds of payments under every fault, a heal and a full
+check, take 13.3 s with one replica and 14.4 s with three, on two cores of a busy machine. No tuning was needed.
+
+## The network is TCP, plus worse
+
+| Option | For | Against |
+|---|---|---|
+| Datagrams only | Simple | Clients and handshakes rely on order, so the real code could not run on it |
+| Ordered streams that stall, reset and time out | What production sees | A link's resending, gaps and duplicates would be reached only by resets |
+| Streams, and single faults for the packets that the node declares expendable | Both | The node must say which packets those are |
+
+The third was built. A machine that loses power tells nobody, and resets old connections when it returns; a killed process
+closes them. Ten of the first 39 fault runs never recovered, and all passed once the node stopped adopting connections that
+had already closed.
+
+## Skipping days
+
+Running a year of heartbeats is hundreds of millions of events for each replica group. Options:
+
+| Option | Against it |
+|---|---|
+| Jump both clocks | Every election timer and connection times out at once |
+| Jump the wall clock to the end | A timer on one machine can no longer cancel a later one on another |
+| Jump it to the nearest time at which a kernel is due | During a partition a resend is always due, so nothing is skipped. This was the first plan |
+| Jump it to just before the next deadline that a program has set | Cancelled timers still cost a stop |
+
+The last was built. The world learns the deadlines from the turns that it sees, and needs nothing from the kernel. Timers
+fire at their exact millisecond.
+
+## When is it quiet?
+
+Heartbeats never stop, so an empty event queue never comes. The world is quiet when every kernel has one leader, nothing is
+unacknowledged, and no kernel has committed for 600 ms, which outlasts the lazy acknowledgments. Computing is free, so a
+busy loop would stop the clock for ever; twenty million events in one instant fail the run. That guard caught a driver that
+spun on a full batch while it waited to gather more.
+
+## Staying within the promises
+
+The fault schedule first allowed a disk to be destroyed as soon as every kernel had a leader. Seed 143 of 300 then ended
+with a kernel refusing to serve: its third replica had not yet joined, so two of three disks were empty. The refusal was right
+and the schedule was wrong. A world now starts only once every replica has joined, and 1,500 seeds passed.
+
+## Can the scenarios fail?
+
+Each rule was taken out of the kernel by hand, and the order, crash and overload scenarios were run.
+
+| Without | Cases that fail |
+|---|---|
+| The fence | 1, 2, 3, 4, 5, 7, 9, 29 |
+| The splice | 1, 2, 4, 9, 29 |
+| `via` | 11 |
+| Lingering | 9 |
+| Duplicate detection | 1, 3, 5, 7, 9, 11, 25, 26, 29, 30 |
+
+Case 29, a flood behind a closed splice, at first passed without the splice. Its first call had reached the promise before the
+resolution, so the fence alone held the flood. Now that call crosses the resolution, and the test asserts that the splice is
+there.
+
+## Fuzzing
+
+Jazzer starts from traffic recorded in a world. The kernel targets feed a series of packets to a kernel that has vats, promises
+and a session, run it dry, and open its rows again. The log file target damages real segments, and demands an exact prefix of
+the commits or a refusal.
+
+| Target | Runs | Seconds |
+|---|---|---|
+| Frames from other kernels | 4.4 million | 853 |
+| Packets from a client | 4.7 million | 853 |
+| Values | 4.4 million | 151 |
+| Envelopes between nodes, clients and operators | 39.9 million | 401 |
+| Raft packets, entries and batches | 64.8 million | 401 |
+| Log files | 0.74 million | 151 |
+
+It found no fault in the product. Its one finding was in the tests' own program: it turned a standing order's interval into
+zero, and the vat paid for ever. The targets run without Jazzer in the normal build, on their seeds and 500 mutations each.
