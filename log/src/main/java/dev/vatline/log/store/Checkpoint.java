@@ -37,7 +37,7 @@ public interface Checkpoint extends AutoCloseable {
     /** Makes all of the changes durable, or none. Their keys are distinct and ascending. */
     void write(List<? extends Change> changes);
 
-    /** Goes on with freeing the space of deleted rows, and returns at once. It should be called every few seconds. */
+    /** Starts to free the space of deleted rows, if there are many, and returns at once. It should be called every few seconds. */
     default void tidy() {}
 
     @Override

@@ -10,7 +10,7 @@ final class Garbage {
     private long deletedBytes;
     private long deletedRows;
 
-    void count(int space, Checkpoint.Change change) {
+    synchronized void count(int space, Checkpoint.Change change) {
         byte[] value = change.value();
         if (value != null) {
             writtenBytes[space] += value.length;
@@ -22,7 +22,7 @@ final class Garbage {
     }
 
     /** Whether a compaction would be worth its cost. If so, counting starts again. */
-    boolean takeIfMuch(long liveRows, long fileBytes) {
+    synchronized boolean takeIfMuch(long liveRows, long fileBytes) {
         boolean isMuch =
                 deletedRows > Math.max(LEAST_ROWS, liveRows / 2) || deletedBytes > Math.max(LEAST_BYTES, fileBytes / 4);
         if (isMuch) {

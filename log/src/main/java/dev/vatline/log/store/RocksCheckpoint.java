@@ -10,8 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -22,12 +23,15 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One RocksDB database. Each write is sorted already, so it is built as table files and ingested in one step: there is
  * no write-ahead log, and the memory table stays empty.
  */
 final class RocksCheckpoint implements Checkpoint {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksCheckpoint.class);
     private static final String DRAFT_PREFIX = "draft-";
 
     /** A space with this much to write gets a file of its own, which seldom overlaps others if it is a queue. */
@@ -38,8 +42,9 @@ final class RocksCheckpoint implements Checkpoint {
     private final RealDisk folder;
     private final Options options;
     private final RocksDB database;
-    private final AtomicInteger levelsToPush = new AtomicInteger();
+
     private final Garbage garbage = new Garbage();
+    private CompletableFuture<?> compaction = CompletableFuture.completedFuture(true);
 
     private RocksCheckpoint(RealDisk folder, Options options, RocksDB database) {
         this.folder = folder;
@@ -97,7 +102,24 @@ final class RocksCheckpoint implements Checkpoint {
                 warm(Path.of(file), run.size());
             }
             database.ingestExternalFile(files, ingesting);
-            reclaim();
+
+        } catch (RocksDBException e) {
+            throw translate(folder, e);
+        }
+    }
+
+    /** Deletions are small, so by themselves they would seldom bring on the compaction that frees their rows. */
+    @Override
+    public void tidy() {
+        try {
+            if (compaction.isDone()
+                    && garbage.takeIfMuch(
+                            database.getLongProperty("rocksdb.estimate-num-keys"),
+                            database.getLongProperty("rocksdb.live-sst-files-size"))) {
+                compaction = CompletableFuture.runAsync(
+                        this::compact,
+                        Thread.ofPlatform().name("vatline-compaction").daemon()::start);
+            }
         } catch (RocksDBException e) {
             throw translate(folder, e);
         }
@@ -105,7 +127,18 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public void close() {
+        database.cancelAllBackgroundWork(true);
+        compaction.join();
         database.close();
+    }
+
+    private void compact() {
+        try (CompactRangeOptions compacting = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+            database.compactRange(database.getDefaultColumnFamily(), null, null, compacting);
+        } catch (RocksDBException e) {
+            // It was cancelled, or it met trouble that the next write will report.
+            LOGGER.debug("A compaction in {} ended early", folder, e);
+        }
     }
 
     private static List<List<? extends Change>> cutIntoFiles(List<? extends Change> changes) {
@@ -158,27 +191,6 @@ final class RocksCheckpoint implements Checkpoint {
             }
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + file + ": " + e, e);
-        }
-    }
-
-    /** Deletions are small, so by themselves they would seldom bring on the compaction that frees their rows. */
-    private void reclaim() throws RocksDBException {
-        long rows = database.getLongProperty("rocksdb.estimate-num-keys");
-        if (garbage.takeIfMuch(rows, database.getLongProperty("rocksdb.live-sst-files-size"))) {
-            levelsToPush.set(options.numLevels());
-        }
-    }
-
-    /** Each suggestion moves the deletions down one level. */
-    @Override
-    public void tidy() {
-        try {
-            if (levelsToPush.get() > 0 && database.getLongProperty("rocksdb.num-running-compactions") == 0) {
-                levelsToPush.decrementAndGet();
-                database.suggestCompactRange();
-            }
-        } catch (RocksDBException e) {
-            throw translate(folder, e);
         }
     }
 

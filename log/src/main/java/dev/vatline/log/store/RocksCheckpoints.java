@@ -78,7 +78,7 @@ public final class RocksCheckpoints implements Checkpoints {
                 .setMaxManifestFileSize(4 << 20)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0)
-                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
                 .setMaxLogFileSize(1 << 20)
                 .setKeepLogFileNum(2);
     }

@@ -1,0 +1,66 @@
+package dev.vatline.log.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.platform.disk.RealDisk;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RocksCheckpointTest {
+    private record Written(byte[] key, byte[] value) implements Checkpoint.Change {}
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void deletedRowsLeaveTheDisk() throws InterruptedException {
+        RealDisk disk = RealDisk.at(folder.resolve("checkpoint"));
+        Random random = new Random(1);
+        try (Checkpoint checkpoint = new RocksCheckpoints(folder).open(disk)) {
+            checkpoint.write(rows(() -> {
+                byte[] value = new byte[100_000];
+                random.nextBytes(value);
+                return value;
+            }));
+            assertThat(bytes(disk)).isGreaterThan(20_000_000);
+            checkpoint.write(rows(() -> null));
+            for (int tries = 0; tries < 3000 && bytes(disk) > 1_000_000; tries++) {
+                checkpoint.tidy();
+                Thread.sleep(10);
+            }
+            assertThat(bytes(disk)).isLessThan(1_000_000);
+        }
+    }
+
+    @Test
+    void aCursorSeesTheRowsAsTheyWere() {
+        try (Checkpoint checkpoint = new RocksCheckpoints(folder).open(RealDisk.at(folder.resolve("checkpoint")))) {
+            checkpoint.write(rows(() -> new byte[] {1}));
+            try (Checkpoint.Cursor cursor = checkpoint.scanAll(new byte[0])) {
+                checkpoint.write(rows(() -> null));
+                assertThat(Stream.generate(cursor::next).takeWhile(Objects::nonNull))
+                        .hasSize(200);
+            }
+            assertThat(checkpoint.get(new byte[] {1, 7})).isNull();
+        }
+    }
+
+    private static List<Written> rows(Supplier<byte[]> values) {
+        return IntStream.range(0, 200)
+                .mapToObj(row -> new Written(new byte[] {1, (byte) row}, values.get()))
+                .toList();
+    }
+
+    private static long bytes(RealDisk disk) {
+        return disk.list().stream()
+                .mapToLong(name -> disk.path().resolve(name).toFile().length())
+                .sum();
+    }
+}
