@@ -79,3 +79,13 @@ the commits or a refusal.
 
 It found no fault in the product. Its one finding was in the tests' own program: it turned a standing order's interval into
 zero, and the vat paid for ever. The targets run without Jazzer in the normal build, on their seeds and 500 mutations each.
+
+## Attacking the overload rules
+
+Rings of vats that flood each other's promises, under every fault and with tiny caps, passed 1,400 runs. Three attacks did not.
+
+| Attack | Result | Now |
+|---|---|---|
+| One vat sends 62 MiB, just under the soft limit, over a link that a bystander shares | The bystander's call took 630 ms in place of 80: a link is first in, first out | Within 50 ms of it. A connection that crowds its link is slowed |
+| A vat creates vats in a region that is cut off | Never slowed: 31 MB waited under a link cap of 1 MiB, because its own kernel's host took each request | Slowed and cut like any other flood |
+| A hundred vats send 2 MiB each over one link | The bystander's call took 470 ms, because each is allowed its share | Not solved. It needs a queue for each connection ahead of the link's numbering |

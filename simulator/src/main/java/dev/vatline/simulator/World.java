@@ -245,7 +245,7 @@ public final class World {
         return fleet.census();
     }
 
-    /** {@linkplain #settle Settles}, and fails if any kernel has an entry for a promise, or a message that waits. */
+    /** {@linkplain #settle Settles}, and fails if a kernel has a promise's entry, a waiting message or a wrong count. */
     public void assertTablesEmpty() {
         settle();
         Map<Integer, Rows> rows = new TreeMap<>();

@@ -43,6 +43,29 @@ class FloodTest {
         Flooder pump = works.pumpOn(0);
 
         Promise<Void> flooded = pump.flood(target, new Flood(1_000, 64 << 10, 8));
+        assertBarelyDelayed(works, bystander, quiet);
+        works.client.await(flooded);
+    }
+
+    @Test
+    void theReleaseOfAHeldFloodDelaysABystanderByLessThanFiftyMilliseconds() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder bystander = works.pumpOn(0);
+        Sink quiet = works.sinkOn(1);
+        Flooder keeper = works.pumpOn(0);
+        Flooder pump = works.pumpOn(2);
+        Sink sink = works.sinkOn(1);
+        works.client.await(pump.flood(keeper.dam(), new Flood(1_000, 64 << 10, 8)));
+        works.world.settle();
+
+        keeper.open(sink);
+
+        assertBarelyDelayed(works, bystander, quiet);
+        works.assertDrained();
+        assertThat(works.assertAccountedFor(pump, sink, 1_000)).isEqualTo(1_000);
+    }
+
+    private static void assertBarelyDelayed(Waterworks works, Flooder bystander, Sink quiet) {
         List<Long> millis = new ArrayList<>();
         for (int call = 0; call < 10; call++) {
             works.world.run(Duration.ofMillis(10));
@@ -50,8 +73,6 @@ class FloodTest {
             works.client.await(bystander.ask(quiet));
             millis.add((works.world.nowNanos() - startNanos) / 1_000_000);
         }
-        works.client.await(flooded);
-
         assertThat(millis).allMatch(time -> time < 80 + 50);
     }
 

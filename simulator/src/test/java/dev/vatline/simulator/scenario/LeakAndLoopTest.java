@@ -90,6 +90,7 @@ class LeakAndLoopTest extends Scenario {
         assertThat(heardBy("x")).containsExactly("m1");
     }
 
+    /** A million times when spread. To keep the build short, the other layouts stop at fifty thousand. */
     @Test
     void case20_passingTheSameThingsOverAndOverGrowsNothing() {
         int turns = layout == Layout.SPREAD ? 1_000 : 50;
