@@ -3,7 +3,6 @@ package dev.vatline.cli.demo;
 import dev.vatline.examples.settlement.Account;
 import dev.vatline.examples.settlement.Bank;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.function.UnaryOperator;
@@ -12,8 +11,8 @@ import java.util.stream.Stream;
 
 /** Times ten dependent calls: nine banks each refer the caller to the next, and the tenth opens an account. */
 final class Chains {
-    private static final int WARM_UP_ROUNDS = 6;
-    private static final int WARM_UP_CHAINS_A_ROUND = 50;
+    private static final int WARM_UP_SECONDS = 4;
+    private static final int WARM_UP_CHAINS_A_ROUND = 1000;
 
     private static final int FLOOR_MILLIS = Site.floorMillis(Site.ROUTE);
     private static final int LATER_FLOOR_MILLIS = Site.floorMillis(List.of(Site.ROUTE.getLast()));
@@ -60,16 +59,16 @@ final class Chains {
                 .map(exchange::await)
                 .toList();
         narrator.confirm(
-                "each hop of " + chainsSent + " chains ran once; the banks counted",
-                referrals.stream().map(String::valueOf).collect(Collectors.joining(" ")),
-                String.join(" ", Collections.nCopies(referrals.size(), String.valueOf(chainsSent))));
+                "each hop of " + chainsSent + " chains ran once; every bank on the way counted",
+                referrals.stream().distinct().map(String::valueOf).collect(Collectors.joining(" or ")),
+                String.valueOf(chainsSent));
     }
 
     private void warmUp() {
         Stopwatch first = Stopwatch.start();
         exchange.awaitReference(pipelined());
         double firstMillis = first.millis();
-        for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+        for (Stopwatch warming = Stopwatch.start(); warming.seconds() < WARM_UP_SECONDS; ) {
             Stream.generate(this::pipelined)
                     .limit(WARM_UP_CHAINS_A_ROUND)
                     .toList()

@@ -60,15 +60,15 @@ final class Payments {
     }
 
     private void payNobody(Account ann) {
-        Promise<Long> paid = ann.pay(exchange.bank("seoul").account("nobody"), 70_00);
-        narrator.quote("ann.pay(seoul.account(\"nobody\"), 70_00);  // this one never will exist");
+        Promise<Long> paid = ann.pay(exchange.bank("seoul").account("zed"), 70_00);
+        narrator.quote("ann.pay(seoul.account(\"zed\"), 70_00);     // this one never will exist");
         String answer;
         try {
             answer = "paid, leaving " + exchange.await(paid);
         } catch (Failure failure) {
             answer = failure.type() + " (" + failure.message() + ")";
         }
-        narrator.confirm("the credit did not run", answer, "Refunded (nobody has no account at seoul)");
+        narrator.confirm("the credit did not run", answer, "Refunded (zed has no account at seoul)");
         narrator.confirm("ann's account shows", exchange.history(ann), "+1,000.00 -200.00 -50.00 -70.00 +70.00");
     }
 
