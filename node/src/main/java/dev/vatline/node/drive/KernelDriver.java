@@ -28,6 +28,9 @@ public final class KernelDriver {
     /** Turns in one step. The loop's other kernels and sockets get their turn between steps. */
     private static final int STEP_BUDGET = 512;
 
+    /** Turns that are slow end a step sooner, or a chain of them would keep everyone else's packets unread. */
+    private static final long STEP_NANOS = 2_000_000;
+
     /** With this many batches committing, the next waits a little, and so gathers more. */
     private static final int EAGER_COMMITS = 2;
 
@@ -224,9 +227,23 @@ public final class KernelDriver {
         }
     }
 
+    /** Works in slices that double, so quick turns cost few looks at the clock. Returns whether more is ready. */
+    private boolean work() {
+        long startNanos = loop.steadyNanos();
+        for (int slice = 4; slice < STEP_BUDGET; slice *= 2) {
+            if (!kernel.work(slice)) {
+                return false;
+            }
+            if (loop.steadyNanos() - startNanos > STEP_NANOS) {
+                break;
+            }
+        }
+        return true;
+    }
+
     private void advance() {
         kernel.setTime(loop.wallMillis(), loop.steadyMillis());
-        boolean hasMoreWork = kernel.work(STEP_BUDGET);
+        boolean hasMoreWork = work();
         if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !hasRoom()) {
             long gatherNanos = sealedNanos + GATHER_NANOS - loop.steadyNanos();
             isWaitingForLog = committing >= EAGER_COMMITS && gatherNanos > 0 && !hasMoreWork && hasRoom();
