@@ -165,10 +165,12 @@ final class Member implements SnapshotReceiver.Destination {
 
     /** Acts on a new wish at once, and returns whether that began a handover. */
     boolean steer() {
-        if (term != null) {
-            term.steer();
-            advance();
-        }
+        scope.run(() -> {
+            if (term != null) {
+                term.steer();
+                advance();
+            }
+        });
         return term != null && term.isHandingOver();
     }
 
@@ -292,17 +294,16 @@ final class Member implements SnapshotReceiver.Destination {
         }
     }
 
+    /** Every event applies a slice, so that entries are applied at least as fast as they arrive. */
     private void apply() {
-        if (isApplyScheduled) {
-            return;
-        }
-        if (applier.apply(writer.commitIndex())) {
+        boolean hasMore = applier.apply(writer.commitIndex());
+        if (hasMore && !isApplyScheduled) {
             isApplyScheduled = true;
             scope.execute(() -> {
                 isApplyScheduled = false;
                 advance();
             });
-        } else if (term != null && applier.seenIndex() >= term.firstIndex() && !store.isFull()) {
+        } else if (!hasMore && term != null && applier.seenIndex() >= term.firstIndex() && !store.isFull()) {
             context.listener().lead(term.lead());
         }
     }
@@ -312,7 +313,7 @@ final class Member implements SnapshotReceiver.Destination {
         long retainedBytes = context.tuning().retainedBytes();
         long neededAfter = Math.min(checkpointIndex, term == null ? following.neededAfter() : term.neededAfter());
         boolean isAnyBehind = term == null ? log.members().all().size() > 1 : !term.areAllSteady();
-        writer.trim(neededAfter, !isAnyBehind ? 0 : term == null ? retainedBytes / 2 : retainedBytes);
+        writer.trim(neededAfter, !isAnyBehind ? 0 : term == null ? retainedBytes / 4 : retainedBytes);
         writer.trim(checkpointIndex, retainedBytes * CATCH_UP_FACTOR);
     }
 

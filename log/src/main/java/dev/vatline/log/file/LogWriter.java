@@ -16,6 +16,8 @@ public final class LogWriter {
     private static final int WRITE_BYTES = 2 << 20;
     private static final int CACHED_ENTRIES = 1024;
     private static final int WAITERS = 64;
+    private static final int SMALL_ENTRY_BYTES = 512;
+    private static final int RETAINED_ENTRIES = 1 << 20;
 
     private record Waiter(long index, Runnable task) {}
 
@@ -32,6 +34,7 @@ public final class LogWriter {
     private Pledge pledge;
     private boolean isPledgeSynced = true;
     private long commitIndex;
+    private long groupCommitIndex;
     private long highestIndex;
     private long syncedIndex;
     /** The index that will be synced when the write under way ends. */
@@ -44,7 +47,7 @@ public final class LogWriter {
     private long progressNanos;
     private boolean isWriting;
 
-    private boolean isSealed = true;
+    private boolean isSealed;
 
     /** Takes over files that have been adopted. */
     public LogWriter(Scope scope, LogFiles files, LogTuning tuning, RandomGenerator random, Runnable onSynced) {
@@ -59,6 +62,8 @@ public final class LogWriter {
         this.commitIndex = files.commitIndex();
         this.highestIndex = files.highestIndex();
         this.syncedIndex = log.lastIndex();
+        this.isSealed = syncedIndex == log.base().index();
+        this.writeStartNanos = scope.nowNanos();
     }
 
     public Log log() {
@@ -128,6 +133,7 @@ public final class LogWriter {
 
     /** Notes what the group has committed. It is recorded with the next write. */
     public void committed(long index) {
+        groupCommitIndex = index;
         if (Math.min(index, syncedIndex) > commitIndex) {
             commitIndex = Math.min(index, syncedIndex);
             progressNanos = scope.nowNanos();
@@ -162,12 +168,15 @@ public final class LogWriter {
         }
     }
 
-    /** Deletes the oldest segments that hold nothing after {@code index}, while the log is longer than given. */
+    /** Deletes the oldest segments that hold nothing after {@code index}, while the log is longer than given. Each
+     * entry takes some heap, so very many small ones count as long too.
+     */
     public void trim(long index, long keptBytes) {
-        while (segments.size() > 1 && bytes() - segments.getFirst().bytes() >= keptBytes) {
+        long keptEntries = Math.min(keptBytes / SMALL_ENTRY_BYTES, RETAINED_ENTRIES);
+        while (segments.size() > 1) {
             Segment oldest = segments.removeFirst();
             long through = segments.getFirst().header().highestIndex();
-            if (through > index) {
+            if (through > index || (bytes() < keptBytes && log.lastIndex() - through < keptEntries)) {
                 segments.addFirst(oldest);
                 return;
             }
@@ -191,11 +200,13 @@ public final class LogWriter {
             entries.add(unwritten.remove());
             bytes += Entry.OVERHEAD_BYTES + entries.getLast().length();
         }
-        Segment.Write write = new Segment.Write(pledge, commitIndex, entries);
 
         Supplier<Segment> target = nextTarget();
         writingIndex = entries.isEmpty() ? syncedIndex : entries.getLast().index();
         highestIndex = Math.max(highestIndex, writingIndex);
+        // It covers this write's own entries, or a restart could find more uncommitted ones than MicroRaft can hold.
+        long recordedIndex = Math.max(commitIndex, Math.min(groupCommitIndex, writingIndex));
+        Segment.Write write = new Segment.Write(pledge, recordedIndex, entries);
         writeStartNanos = scope.nowNanos();
         isWriting = true;
         scope.compute(

@@ -126,6 +126,9 @@ public final class Feed {
 
     /** Sends the entries that it has not been sent, as far as the window allows. */
     public void send() {
+        if (isClosed) {
+            return;
+        }
         if (!isProbing && sentIndex < log.base().index()) {
             probe(sentIndex);
         }
@@ -229,9 +232,7 @@ public final class Feed {
             isGathering = true;
             source.scope.schedule(Math.min(waitNanos, LOOK_NANOS), () -> {
                 isGathering = false;
-                if (!isClosed) {
-                    send();
-                }
+                send();
             });
         }
     }

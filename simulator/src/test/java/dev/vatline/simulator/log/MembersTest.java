@@ -2,7 +2,9 @@ package dev.vatline.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.log.Leadership;
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.ReplicaStatus;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -91,6 +93,31 @@ final class MembersTest {
                     .scan(new byte[] {9}, new byte[] {10}, 9, false)
                     .size();
             assertThat(rows).isIn(committed.get() ? List.of(2) : List.of(0, 2));
+        }
+    }
+
+    @Test
+    void aReplicaCanCrashWhileItTakesInALongBacklog() {
+        for (int write = 1; write < 12; write++) {
+            Group group = Group.started(write, 3, LogTuning.DEFAULT);
+            Machine behind = group.machine(2);
+            behind.kill();
+            Leadership leadership = group.leader().leadership;
+            for (int batch = 0; batch < 12_000; batch++) {
+                leadership.rows().put(new byte[] {9}, new byte[0]);
+                leadership.commit(() -> {});
+                group.run(batch % 100 == 0 ? 5 : 0);
+            }
+            behind.start();
+            behind.disk.setSyncNanos(20_000_000, 20_000_000);
+            group.await("the gate", () -> behind.is(ReplicaStatus.Role.CATCHING_UP));
+            behind.disk.crashAtWrite(write, behind::kill);
+            group.run(1000);
+            behind.disk.cancelCrash();
+            behind.kill();
+            behind.start();
+            group.awaitHealth();
+            group.checkEveryReplica();
         }
     }
 
