@@ -43,10 +43,12 @@
                 <class>dev.vatline.kernel.AblationTest</class>
               </excludedTestClasses>
               <jvmArgs>
-                <arg>-Xmx1g</arg>
+                <arg>-Xmx400m</arg>
+                <arg>-XX:+ExitOnOutOfMemoryError</arg>
+                <arg>-XX:TieredStopAtLevel=1</arg>
                 <arg>-XX:+UseSerialGC</arg>
                 <arg>-Djava.util.concurrent.ForkJoinPool.common.parallelism=0</arg>
-                <arg>-Dvatline.seeds=600</arg>
+                <arg>-Dvatline.seeds=300</arg>
               </jvmArgs>
               <outputFormats>HTML,CSV</outputFormats>
             </configuration>

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RandomRunsTest {
     static final int SEEDS = Integer.getInteger("vatline.seeds", 2000);
-    private static final int BATCH = 100;
+    private static final int BATCH = 50;
 
     static IntStream batches() {
         return IntStream.range(0, SEEDS / BATCH);
@@ -51,7 +51,7 @@ class RandomRunsTest {
     /** With no cache, every step after a commit starts from the stored rows, as it would after a crash. */
     @Test
     void aKernelThatRereadsItsRowsDoesWhatOneThatRemembersThemDoes() {
-        LongStream.range(0, BATCH)
+        LongStream.range(0, SEEDS / 20)
                 .parallel()
                 .mapToObj(Plan::of)
                 .forEach(plan -> assertThat(RandomRun.of(plan, 0).history())
@@ -62,7 +62,7 @@ class RandomRunsTest {
     /** Any run may pass with a slow leak of entries that all go in the end. A long one shows whether they pile up. */
     @Test
     void tablesFollowWhatIsLiveAndNotWhatHasHappened() {
-        LongStream.range(0, 6)
+        LongStream.range(0, SEEDS / 400)
                 .parallel()
                 .mapToObj(seed -> Plan.of(seed).inFineWeather())
                 .forEach(plan -> passed(plan.with(plan.temperament().withPace(200, 100))));

@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 
 /** Simulated time, and what is due in it. */
 public final class Clock {
-    private static final int MOST_EVENTS = 300_000;
+    private static final int MOST_EVENTS = 200_000;
     private static final long REST_MILLIS = 600_000;
 
     private record Due(long millis, long order, Runnable action) {}

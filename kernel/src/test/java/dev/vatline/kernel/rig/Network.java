@@ -8,6 +8,7 @@ public final class Network {
     private final long[][] delayMillis;
     private final long[][] clearAtMillis;
     private long packets;
+    private long bytes;
 
     Network(Rig rig, int kernels) {
         this.rig = rig;
@@ -24,6 +25,10 @@ public final class Network {
         return packets;
     }
 
+    public long bytes() {
+        return bytes;
+    }
+
     /** Holds what one kernel sends to another. */
     public void freeze(int from, int to, long millis) {
         clearAtMillis[from][to] = Math.max(clearAtMillis[from][to], rig.clock.steadyMillis() + millis);
@@ -31,6 +36,7 @@ public final class Network {
 
     void send(int from, int to, byte[] packet) {
         packets++;
+        bytes += packet.length;
         if (rig.strikes(Weather.LOSS, 10)) {
             return;
         }

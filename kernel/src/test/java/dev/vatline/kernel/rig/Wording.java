@@ -9,6 +9,7 @@ import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Translates between the kernel's names and values and the oracle's. */
 public final class Wording {
@@ -16,6 +17,20 @@ public final class Wording {
 
     public static Value value(String text, long... references) {
         return new Value(text.getBytes(UTF_8), references);
+    }
+
+    /** A message of exactly this many bytes. */
+    public static Value padded(String text, int sizeBytes) {
+        return new Value(Arrays.copyOf(text.getBytes(UTF_8), sizeBytes), new long[0]);
+    }
+
+    public static List<String> numbered(String word, int count) {
+        return IntStream.range(0, count).mapToObj(number -> word + " " + number).toList();
+    }
+
+    /** The type of an outcome that must be a failure. */
+    public static String errorOf(Outcome outcome) {
+        return ((Outcome.Failure) outcome).type();
     }
 
     public static String text(Value value) {

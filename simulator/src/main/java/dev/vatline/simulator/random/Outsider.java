@@ -1,5 +1,8 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
@@ -25,13 +28,14 @@ final class Outsider extends ApiVoice {
     private static final Result NOTHING = new Result.Data("");
 
     final Client client;
-    final Troupe troupe = new Troupe(this, this::export);
+    private final Troupe troupe = new Troupe(this, this::export);
     private final SimulatedClient process;
     private final boolean sendsTogether;
     private final Performer acquaintance;
     private final List<Event> events = new ArrayList<>();
     private final List<Ref> newResults = new ArrayList<>();
     private final Set<Ref> watched = new HashSet<>();
+private boolean isDying;
 
     /**
      * @param sendsTogether whether each turn is one request that keeps only the results that it needs
@@ -73,10 +77,28 @@ final class Outsider extends ApiVoice {
     boolean releaseDroppedResolvers() {
         Set<Ref> kept = troupe.kept(Set.of());
         List<Ref> dropped = known.keySet().stream()
-                .filter(ref -> ref.kind() == Ref.Kind.RESOLVER && !kept.contains(ref))
+                .filter(ref -> !isDying && ref.kind() == Ref.Kind.RESOLVER && !kept.contains(ref))
                 .toList();
         dropped.forEach(resolver -> client.release(Objects.requireNonNull(known.remove(resolver))));
         return !dropped.isEmpty();
+    }
+
+    /**
+     * Takes no more turns, and dies once those that it took are saved. Another process then takes the session over, and
+     * gets the calls that were never answered.
+     */
+    CompletableFuture<?> die(World world) {
+        isDying = true;
+        recorder.add(new Step(process.toString(), timeMillis(), new Event.Ended(process.toString())));
+        return client.saved().thenRun(() -> world.after(Duration.ZERO, process::restart));
+    }
+
+    boolean isWaiting() {
+        return !isDying && troupe.isWaiting();
+    }
+
+    void close() {
+        process.client().close();
     }
 
     private Ref export() {
@@ -128,6 +150,9 @@ final class Outsider extends ApiVoice {
     }
 
     private void wakeAll() {
+if (isDying) {
+return;
+}
         for (var due = troupe.nextDue(); due.isPresent(); due = troupe.nextDue()) {
             Runnable program = due.get();
             turn(() -> {
@@ -169,6 +194,11 @@ final class Outsider extends ApiVoice {
 
         @Override
         public Promise<Parcel> perform(Parcel message) {
+            if (isDying) {
+                List<Event> seen = Actor.glimpse(Objects.requireNonNull(self), unpack(message));
+                recorder.add(new Step(process + "-dying", timeMillis(), seen));
+                return client.promise(new CompletableFuture<>());
+            }
             wakeAll();
             return promiseOf(turn(() -> troupe.deliver(Objects.requireNonNull(self), unpack(message))));
         }

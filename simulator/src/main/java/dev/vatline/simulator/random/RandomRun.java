@@ -75,6 +75,9 @@ public final class RandomRun {
         SplittableRandom dice = world.random();
         Outsider director = setUp(world, dice);
 
+        if (setting.isCut()) {
+            recorder.add(new Step("operator", 0, new Event.MayBeCut("was cut")));
+        }
         if (setting.isPaced()) {
             recorder.add(new Step("operator", 0, new Event.MayBePaced()));
         }
@@ -86,9 +89,13 @@ public final class RandomRun {
             recorder.add(new Step("director", 0, new Event.Ended("v" + doomed)));
             var _ = director.client.end("v" + doomed);
         }
+        CompletableFuture<?> takeover = setting.clients() > 0 && dice.nextInt(3) == 0
+                ? outsiders.getLast().die(world)
+                : CompletableFuture.completedFuture(null);
         world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
         faults = schedule.count();
         world.heal();
+world.await(takeover);
 
         comeToRest(world);
         history = recorder.history(world.kernelIds().stream().map(world::rows).toList());
@@ -98,7 +105,7 @@ public final class RandomRun {
                     .violations();
         }
         if (violations.isEmpty()) {
-            outsiders.forEach(outsider -> outsider.client.close());
+            outsiders.forEach(Outsider::close);
             world.assertTablesEmpty();
         }
         return violations;
@@ -133,8 +140,9 @@ public final class RandomRun {
             recorder.add(new Step("v" + (roots.size() - 1), 0, new Event.Created(roots.getLast())));
         }
         for (int i = 0; i < setting.clients(); i++) {
-            String region = setting.regionNames().get(dice.nextInt(setting.regions()));
-            outsiders.add(Outsider.join(recorder, world.clientProcess("c" + i, region), dice.nextBoolean(), setting));
+            String name = "c" + i;
+String region = setting.regionNames().get(dice.nextInt(setting.regions()));
+            outsiders.add(Outsider.join(recorder, world.clientProcess(name, region, options -> options.named(name)), dice.nextBoolean(), setting));
         }
         List<Event> starts = new ArrayList<>();
         for (Ref root : roots) {
@@ -165,7 +173,7 @@ public final class RandomRun {
                 dismissals.forEach(world::await);
             } else if (outsiders.stream().anyMatch(Outsider::releaseDroppedResolvers)) {
                 world.settle();
-            } else if (census.continuations() > 0 || outsiders.stream().anyMatch(each -> each.troupe.isWaiting())) {
+            } else if (census.continuations() > 0 || outsiders.stream().anyMatch(Outsider::isWaiting)) {
                 world.skip(LONGEST_TIMER);
             } else {
                 return;

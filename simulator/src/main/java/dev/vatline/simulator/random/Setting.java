@@ -32,8 +32,12 @@ public record Setting(
         boolean isTimed) {
     static final Duration TIMED_DELAY = Duration.ofMillis(40);
     private static final int TIMED_EVERY = 10;
+
+/** Programs this slow are still busy when elections end and damaged nodes come back. */
+private static final int SLOW_PACE_MILLIS = 700;
     private static final Caps LOW_SOFT_LIMIT = new Caps(1000, Long.MAX_VALUE, Long.MAX_VALUE, 10_000, 100_000);
-    private static final List<String> REGIONS = List.of("east", "west", "south");
+    private static final Caps LOW_CAPS = new Caps(2000, 4000, Long.MAX_VALUE, 50_000, 100_000);
+private static final List<String> REGIONS = List.of("east", "west", "south");
 
     /** Without a number of nodes, the seed chooses from two to nine. Past three, a number is rounded up to fill the regions. */
     public static Setting of(long seed, OptionalInt nodes) {
@@ -48,6 +52,10 @@ public record Setting(
         Set<Fault> faults = EnumSet.allOf(Fault.class);
         int percent = dice.nextBoolean() ? 80 : 30;
         faults.removeIf(_ -> dice.nextInt(100) >= percent);
+        Temperament temperament = Temperament.of(seed);
+        if (dice.nextInt(4) == 0) {
+            temperament = temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS);
+        }
         int vats = Math.max(2, Math.min(count, 3) + dice.nextInt(3) + (count > 9 ? count / 2 : 0));
         return new Setting(
                 seed,
@@ -56,9 +64,12 @@ public record Setting(
                 replicas,
                 vats,
                 dice.nextInt(3),
-                faults,
-                Temperament.of(seed),
-                false);
+                faults, temperament, false);
+    }
+
+    /** A cut ends a client, so such a run has none but its director. */
+    boolean isCut() {
+        return isPaced() && clients == 0 && vats <= 5 && seed % 8 == 0;
     }
 
     boolean isPaced() {
@@ -94,7 +105,7 @@ public record Setting(
                         usual.sessionMillis(),
                         usual.lastingSessionMillis(),
                         usual.idempotencyMillis())
-                .with(isPaced() ? LOW_SOFT_LIMIT : Caps.DEFAULT));
+                .with(isCut() ? LOW_CAPS : isPaced() ? LOW_SOFT_LIMIT : Caps.DEFAULT));
     }
 
     List<Setting> smaller() {

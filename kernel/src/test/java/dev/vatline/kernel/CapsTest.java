@@ -1,0 +1,140 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.rig.Wording.errorOf;
+import static dev.vatline.kernel.rig.Wording.numbered;
+import static dev.vatline.kernel.rig.Wording.padded;
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Pacing and cuts, with caps of a few messages. Each message counts as 1,000 bytes. */
+class CapsTest {
+    private static final int MESSAGE_BYTES = 872;
+    private static final Caps CAPS = new Caps(10_000, 50_000, 1_000_000, 10_000, 100);
+
+    private final Script script = new Script(Settings.DEFAULT.with(CAPS));
+    private final Caller client = script.client;
+    private final long ann = script.vat("ann", 1);
+    private final long sink = script.vat("sink", 2);
+    private final Act.MakePromise later = client.makePromise();
+
+    @AfterEach
+    void nothingIsLeft() {
+        script.finish();
+    }
+
+    @Test
+    void aSourceIsSlowedToTheSlowestRateWhileItsVatGoesOn() {
+        script.on("flood", play -> {
+            play.act(new Act.Send(play.argument(0), padded("m " + play.number(), MESSAGE_BYTES), Names.NONE));
+            if (play.number() < 44) {
+                play.await(play.self(), value("flood " + (play.number() + 1), play.argument(0)));
+            }
+        });
+        script.on("make", play -> play.returns(play.makeObject()));
+        long bystander = client.ask(ann, "make").references()[0];
+        client.tell(ann, "flood 0", later.promise());
+        script.rig.clock.runFor(1000);
+        Backlog backlog = script.kernel(1).backlogs(1).getFirst();
+        assertThat(backlog).isEqualTo(new Backlog("ann", 0, backlog.undeliveredBytes(), true, false));
+        client.tell(bystander, "unhindered");
+        script.rig.clock.runFor(40);
+        assertThat(script.seen).containsExactly("unhindered");
+        script.rig.clock.runFor(960);
+        assertThat(script.kernel(1).backlogs(1).getFirst().undeliveredBytes() - backlog.undeliveredBytes())
+                .isBetween(9000L, 11_000L);
+
+        script.seen.clear();
+        client.resolve(later, sink);
+        script.settle();
+        assertThat(script.seen).isEqualTo(numbered("m", 45));
+    }
+
+    @Test
+    void aCutRefusesLaterSendsUntilTheReferenceIsRenewedAndLosesNoSavedOne() {
+        script.on("flood", play -> {
+            play.act(new Act.Save(play.self(), value("", play.argument(0))));
+            play.act(new Act.AwaitCut(
+                    play.delivery.fresh(Names.Kind.RECORD), play.self(), value("cut"), play.argument(0)));
+            numbered("m", 60)
+                    .forEach(text -> play.act(new Act.Send(play.argument(0), padded(text, MESSAGE_BYTES), Names.NONE)));
+            long room = play.delivery.fresh(Names.Kind.PROMISE);
+            play.act(new Act.AwaitRoom(play.argument(0), room));
+            play.await(room, value("room"));
+        });
+        script.on("again", play -> play.returns(play.call(play.delivery.state().references()[0], value("late"))));
+        script.on("pass", play -> play.returns(play.delivery.state().references()[0]));
+        script.on("renew", play -> play.act(new Act.Renew(play.delivery.state().references()[0])));
+        client.tell(ann, "flood", later.promise());
+        script.rig.clock.runFor(10_000);
+        assertThat(script.seen).containsExactly("cut");
+        assertThat(script.kernel(1).backlogs(1).getFirst().isCut()).isTrue();
+        assertThat(script.kernel(1).failures()).hasSize(9);
+
+        script.seen.clear();
+        client.resolve(later, sink);
+        script.settle();
+        assertThat(script.seen)
+                .startsWith(numbered("m", 51).toArray(String[]::new))
+                .endsWith("room")
+                .hasSize(52);
+        assertThat(errorOf(client.ask(ann, "again"))).isEqualTo("ConnectionCut");
+        assertThat(errorOf(client.ask(ann, "pass"))).isEqualTo("ConnectionCut");
+        client.tell(ann, "renew");
+        assertThat(client.ask(ann, "again")).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @Test
+    void aClientIsSlowedByLateReceiptsAndThenCutWithItsSavedSendsIntact() {
+        Caller flooder = script.caller(0, "flooder", false);
+        script.on("promise", play -> {
+            Act.MakePromise made = play.makePromise();
+            play.act(new Act.Save(play.self(), value("", made.resolver())));
+            play.returns(made.promise());
+        });
+        script.on(
+                "open",
+                play -> play.act(
+                        new Act.Resolve(play.delivery.state().references()[0], new Outcome.Reference(play.self()))));
+        long target = flooder.call(script.find(flooder, "ann"), value("promise"));
+        script.settle();
+        List<String> calls = numbered("m", 60);
+        calls.subList(0, 30)
+                .forEach(text -> flooder.send(new Act.Send(target, padded(text, MESSAGE_BYTES), Names.NONE)));
+        script.rig.clock.runFor(1000);
+        assertThat(flooder.line.allSaved()).isFalse();
+        script.rig.clock.runFor(1100);
+        assertThat(flooder.line.allSaved()).isTrue();
+
+        calls.subList(30, 60)
+                .forEach(text -> flooder.send(new Act.Send(target, padded(text, MESSAGE_BYTES), Names.NONE)));
+        script.settle();
+        assertThat(flooder.line.ending()).startsWith("ConnectionCut").contains("50000");
+        client.tell(ann, "open");
+        script.settle();
+        assertThat(script.seen).isEqualTo(calls.subList(0, 51));
+    }
+
+    @Test
+    void aClientThatPilesUpReferencesIsCut() {
+        Caller hoarder = script.caller(0, "hoarder", false);
+        for (int i = 0; i < 300; i++) {
+            hoarder.send(new Act.Release(hoarder.export(), 1));
+        }
+        IntStream.rangeClosed(0, 100).forEach(_ -> hoarder.export());
+        script.settle();
+        assertThat(hoarder.line.ending()).isNull();
+        hoarder.export();
+        script.settle();
+        assertThat(hoarder.line.ending()).startsWith("ConnectionCut");
+    }
+}

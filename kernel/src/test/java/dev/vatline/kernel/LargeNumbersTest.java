@@ -1,0 +1,190 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.rig.Wording.errorOf;
+import static dev.vatline.kernel.rig.Wording.numbered;
+import static dev.vatline.kernel.rig.Wording.padded;
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What the kernel does in steps, in windows or with weights is only tested by more than one step's worth. */
+class LargeNumbersTest {
+    private final Script script = new Script();
+    private final Caller client = script.client;
+    private final long ann = script.vat("ann", 0);
+    private final long bob = script.vat("bob", 1);
+    private final long cy = script.vat("cy", 2);
+
+    @AfterEach
+    void nothingIsLeft() {
+        script.finish();
+    }
+
+    @Test
+    void aLongQueueDrainsInOrderWhileMoreCallsCome() {
+        Act.MakePromise later = client.makePromise();
+        List<String> calls = numbered("m", 600);
+        calls.subList(0, 500).forEach(text -> client.tell(later.promise(), text));
+        client.resolve(later, cy);
+        calls.subList(500, 600).forEach(text -> client.tell(later.promise(), text));
+        script.settle();
+        assertThat(script.seen).isEqualTo(calls);
+    }
+
+    @Test
+    void everyOneOfManyWaitersAndWatchersIsToldOnce() {
+        script.on("wait", play -> play.await(play.argument(0), value("woken " + play.number())));
+        Act.MakePromise later = client.makePromise();
+        List<Long> vats =
+                IntStream.range(0, 40).mapToObj(i -> script.vat("v" + i, i % 3)).toList();
+        IntStream.range(0, 200).forEach(i -> client.tell(vats.get(i % 40), "wait " + i, later.promise()));
+        script.settle();
+        client.resolve(later, cy);
+        script.settle();
+        assertThat(script.seen).containsExactlyInAnyOrderElementsOf(numbered("woken", 200));
+    }
+
+    @Test
+    void aWaitingCallerFollowsTailCallsInConstantSpace() {
+        long[] mostPlaces = {0};
+        script.on("down", play -> {
+            mostPlaces[0] = Math.max(mostPlaces[0], script.rig.total(Census::places));
+            play.returns(
+                    play.number() == 0
+                            ? play.self()
+                            : play.call(play.argument(0), value("down " + (play.number() - 1), play.self())));
+        });
+        long result = client.call(bob, value("down 1000", cy));
+        client.tell(result, "behind");
+        assertThat(client.await(result)).isEqualTo(new Outcome.Reference(bob));
+        script.settle();
+        assertThat(script.seen).containsExactly("behind");
+        assertThat(mostPlaces[0]).isLessThan(300);
+    }
+
+    @Test
+    void anObjectCanBePassedUntilItsWeightRunsOutWithItsHomeOutOfReach() {
+        script.on("make", play -> play.returns(play.makeObject()));
+        script.on(
+                "spread",
+                play -> IntStream.range(0, 400)
+                        .forEach(i -> play.tell(play.argument(1), "use " + i, play.argument(0))));
+        script.on("use", play -> play.tell(play.argument(0), "used " + play.number()));
+        long object = client.ask(cy, "make").references()[0];
+        script.rig.network.freeze(0, 2, 5000);
+        script.rig.network.freeze(1, 2, 2000);
+        client.tell(ann, "spread", object, bob);
+        client.send(new Act.Release(object, 1));
+        script.settle();
+        assertThat(script.seen).isEqualTo(numbered("used", 400));
+    }
+
+    @Test
+    void passingAnIdleObjectSendsNothingToItsHome() {
+        script.on("use", play -> play.tell(play.argument(0), "used"));
+        script.settle();
+        script.rig.network.freeze(0, 2, 5000);
+        client.tell(bob, "use", cy);
+        script.rig.clock.runFor(80);
+        assertThat(script.seen).containsExactly("used");
+    }
+
+    @Test
+    void aHolderThatIsGivenAnObjectManyTimesKeepsOneEntry() {
+        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        script.on(
+                "give",
+                play -> IntStream.range(0, 5000).forEach(_ -> play.tell(play.argument(0), "keep", play.self())));
+        client.tell(cy, "give", bob);
+        script.settle();
+        assertThat(script.kernel(1).census().objectHandles()).isEqualTo(2);
+    }
+
+    @Test
+    void anObjectOrAVatWithManyRowsIsRemovedInSteps() {
+        script.on("fill", play -> {
+            long owner = play.number() == 0 ? play.self() : play.makeObject();
+            IntStream.range(0, 700)
+                    .forEach(i -> play.act(new Act.Put(owner, value("key" + i).bytes(), value("", play.makeObject()))));
+        });
+        client.tell(bob, "fill 1");
+        script.settle();
+        assertThat(script.kernel(1).census().objects()).isEqualTo(1);
+        client.tell(bob, "fill 0");
+        script.settle();
+        assertThat(script.kernel(1).census().objects()).isEqualTo(701);
+    }
+
+    @Test
+    void largeMessagesCrossALinkOnceAndInOrder() {
+        long before = script.rig.network.bytes();
+        numbered("m", 40).forEach(text -> client.send(new Act.Send(bob, padded(text, 500_000), Names.NONE)));
+        script.rig.clock.runFor(400);
+        assertThat(script.seen).isEqualTo(numbered("m", 40));
+        assertThat(script.rig.network.bytes() - before).isBetween(20_000_000L, 20_100_000L);
+    }
+
+    @Test
+    void aPathThroughTooManyPromisesFailsClearly() {
+        Act.MakePromise last = client.makePromise();
+        long first = last.promise();
+        script.on("extend", play -> {
+            Act.MakePromise next = play.makePromise();
+            play.act(new Act.Resolve(play.argument(0), new Outcome.Reference(next.promise())));
+            if (play.number() > 0) {
+                play.tell(play.self(), "extend " + (play.number() - 1), next.resolver());
+            } else {
+                play.act(new Act.Resolve(next.resolver(), new Outcome.Reference(play.self())));
+            }
+        });
+        long result = client.call(first, value("lost"));
+        client.tell(ann, "extend " + Limits.PATH_PROMISES, last.resolver());
+        assertThat(errorOf(client.await(first))).isEqualTo("PathTooLong");
+        assertThat(errorOf(client.await(result))).isEqualTo("PathTooLong");
+        assertThat(script.seen).isEmpty();
+    }
+
+    @Test
+    void aValueThatIsTooLargeWithItsSettledPromisesFailsClearly() {
+        script.on("large", play -> play.returns(new Outcome.Data(padded("", 11 << 20))));
+        script.on("echo", play -> play.returns(new Outcome.Data(play.delivery.message())));
+        long[] results = LongStream.range(0, 3)
+                .map(_ -> client.call(ann, value("large")))
+                .toArray();
+        LongStream.of(results).forEach(client::await);
+        Outcome.Failure failure = (Outcome.Failure) client.ask(ann, "echo", results);
+        assertThat(failure.type()).isEqualTo("TooLarge");
+        assertThat(failure.certainty()).isEqualTo(Outcome.Certainty.NOT_RUN);
+    }
+
+    @Test
+    void aChainCostsOnePacketAHopAndItsBookkeepingComesLater() {
+        script.on("hop", play -> play.returns(play.argument(0)));
+        script.on("start", play -> {
+            long next = play.argument(0);
+            for (int hop = 1; hop <= 10; hop++) {
+                next = play.call(next, value("hop", play.argument(hop % 2)));
+            }
+            play.await(next, value("done"));
+        });
+        script.settle();
+        long before = script.rig.network.packets();
+        client.tell(ann, "start", bob, cy);
+        script.rig.clock.runFor(11 * 40);
+        assertThat(script.seen).containsExactly("done");
+        assertThat(script.rig.network.packets() - before).isLessThanOrEqualTo(11 + 6);
+    }
+}

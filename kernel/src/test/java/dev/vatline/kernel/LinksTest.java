@@ -1,0 +1,136 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.kernel.rig.Line;
+import dev.vatline.kernel.rig.MemoryRows;
+import dev.vatline.kernel.rig.Wording;
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Turn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Two kernels whose packets the test carries by hand. Kernel 0 calls kernel 1's host. */
+class LinksTest {
+    private static final Settings SETTINGS = Settings.DEFAULT;
+
+    private final List<String> seen = new ArrayList<>();
+    private final Kernel sender = open(0);
+    private final Kernel receiver = open(1);
+    private long requests;
+
+    LinksTest() {
+        sender.clientConnected(1, Line.PRINCIPAL);
+        sender.receiveFromClient(1, FromClient.encode(List.of(new FromClient.Attach("s", false, 1, false, 0))));
+    }
+
+    @Test
+    void aGapIsReportedAtOnceAndFilledWithoutATimeout() {
+        call("m1");
+        receiver.receive(0, call("m2"));
+        List<Output.ForKernel> complaints = step(receiver, 0);
+        assertThat(seen).isEmpty();
+        sender.receive(1, complaints.getFirst().packet());
+        step(sender, 0).forEach(again -> receiver.receive(0, again.packet()));
+        step(receiver, 0);
+        assertThat(seen).containsExactly("m1", "m2");
+        sender.receive(1, complaints.getFirst().packet());
+        assertThat(step(sender, 0)).as("the same complaint again").isEmpty();
+    }
+
+    @Test
+    void anAcknowledgmentWaitsForOtherTrafficAndIsNotItselfAnswered() {
+        receiver.receive(0, call("m"));
+        assertThat(step(receiver, 0)).isEmpty();
+        assertThat(step(receiver, SETTINGS.lazyMillis() - 1)).isEmpty();
+        Output.ForKernel acknowledgment = step(receiver, SETTINGS.lazyMillis()).getFirst();
+        assertThat(acknowledgment.awaited()).isFalse();
+        assertThat(sender.census().unacknowledgedFrames()).isPositive();
+        sender.receive(1, acknowledgment.packet());
+        assertThat(sender.census().unacknowledgedFrames()).isLessThan(2);
+    }
+
+    @Test
+    void aSilentPeerIsTriedAgainLessAndLessOftenUpToALimit() {
+        call("m");
+        List<Long> times = LongStream.rangeClosed(1, 11)
+                .filter(n -> !step(sender, n * SETTINGS.resendMillis()).isEmpty())
+                .boxed()
+                .toList();
+        assertThat(times).containsExactly(1L, 3L, 7L, 11L);
+    }
+
+    @Test
+    void aNewRouteIsTriedAtOnce() {
+        call("m");
+        sender.routeChanged(1);
+        Output.ForKernel again = step(sender, 0).getFirst();
+        assertThat(again.awaited()).isTrue();
+        receiver.receive(0, again.packet());
+        assertThat(step(receiver, 0)).as("an answer, without delay").hasSize(1);
+        assertThat(seen).containsExactly("m");
+    }
+
+    @Test
+    void aKernelThatHasGoneBackInTimeStops() {
+        receiver.receive(0, call("m1"));
+        byte[] acknowledgment = step(receiver, SETTINGS.lazyMillis()).getFirst().packet();
+        assertThatThrownBy(() -> open(0).receive(1, acknowledgment)).isInstanceOf(LostHistoryException.class);
+        sender.receive(1, acknowledgment);
+        assertThatThrownBy(() -> open(1).receive(0, call("m2"))).isInstanceOf(LostHistoryException.class);
+    }
+
+    @Test
+    void aPacketThatIsCutShortOrFromNowhereChangesNothing() {
+        byte[] packet = call("m");
+        for (int length = 0; length < packet.length; length++) {
+            byte[] part = Arrays.copyOf(packet, length);
+            assertThatThrownBy(() -> receiver.receive(0, part)).isInstanceOf(MalformedException.class);
+        }
+        for (int peer : new int[] {-1, 1, Names.MAX_KERNELS}) {
+            assertThatThrownBy(() -> receiver.receive(peer, packet)).isInstanceOf(MalformedException.class);
+        }
+        receiver.receive(0, packet);
+        step(receiver, 0);
+        assertThat(seen).containsExactly("m");
+    }
+
+    private byte[] call(String text) {
+        Act send = new Act.Send(Names.host(1), value(text), Names.NONE);
+        sender.receiveFromClient(
+                1, FromClient.encode(List.of(new FromClient.Request(++requests, List.of(send), null, null))));
+        return step(sender, 0).getFirst().packet();
+    }
+
+    private static List<Output.ForKernel> step(Kernel kernel, long millis) {
+        kernel.setTime(millis, millis);
+        kernel.work(100);
+        return (kernel.shouldSeal() ? kernel.seal() : List.<Output>of())
+                .stream()
+                        .filter(Output.ForKernel.class::isInstance)
+                        .map(Output.ForKernel.class::cast)
+                        .toList();
+    }
+
+    private Kernel open(int id) {
+        Kernel kernel = Kernel.open(
+                id,
+                new MemoryRows(),
+                delivery -> {
+                    seen.add(Wording.text(delivery.message()));
+                    return new Turn(List.of(), Outcome.Data.NOTHING);
+                },
+                SETTINGS);
+        kernel.setTime(0, 0);
+        return kernel;
+    }
+}

@@ -1,0 +1,146 @@
+package dev.vatline.kernel;
+
+import static dev.vatline.kernel.rig.Wording.numbered;
+import static dev.vatline.kernel.rig.Wording.value;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Line;
+import dev.vatline.kernel.rig.MemoryRows;
+import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.session.ToClient;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SessionsTest {
+    private static final Settings SETTINGS = Settings.DEFAULT;
+
+    private final Script script = new Script();
+    private final Caller client = script.client;
+    private final long ann = script.vat("ann", 1);
+
+    @AfterEach
+    void nothingIsLeft() {
+        script.finish();
+    }
+
+    @Test
+    void aSessionOutlivesItsConnectionByItsTimeAndThenSaysWhatBecameOfEachCall() {
+        Caller brief = script.caller(0, "brief", false);
+        script.on("keep", play -> play.act(new Act.Save(play.self(), play.delivery.message())));
+        script.on("use", play -> play.returns(play.call(play.delivery.state().references()[0], value("hello"))));
+        brief.ask(script.find(brief, "ann"), "keep", brief.export());
+        long unanswered = client.call(ann, value("use"));
+        script.settle();
+        assertThat(brief.events(Event.Deliver.class)).hasSize(1);
+
+        brief.line.die();
+        script.rig.clock.runFor(SETTINGS.sessionMillis() - 1);
+        assertThat(client.isTold(unanswered)).isFalse();
+        script.rig.clock.runFor(200);
+        assertThat(((Outcome.Failure) client.await(unanswered)).certainty()).isEqualTo(Outcome.Certainty.UNKNOWN);
+        assertThat(script.kernel(0).census().sessions()).isEqualTo(1);
+    }
+
+    @Test
+    void aSuccessorGetsEveryUnansweredCallAgainInOrderAndUnderTheSameId() {
+        Caller first = script.caller(0, "worker", true);
+        long object = first.export();
+        first.send(new Act.Publish("inbox", object));
+        script.on("flood", play -> numbered("m", 5000).forEach(text -> play.tell(play.argument(0), text)));
+        first.tell(script.find(first, "ann"), "flood", object);
+        script.settle();
+        List<Event.Deliver> given = first.events(Event.Deliver.class);
+        assertThat(given.size()).as("a window of calls").isBetween(1000, 4999);
+        first.refusal(null, new Act.Answer(given.getFirst().call(), Outcome.Data.NOTHING));
+
+        Caller second = script.caller(0, "worker", true);
+        script.settle();
+        assertThat(first.line.ending()).contains("taken the session over");
+        assertThat(second.events(Event.Published.class)).containsExactly(new Event.Published("inbox", object));
+        List<Event.Deliver> again = second.events(Event.Deliver.class);
+        assertThat(again.subList(0, given.size() - 1).equals(given.subList(1, given.size())))
+                .isTrue();
+        second.send(again.stream()
+                .map(call -> new Act.Answer(call.call(), Outcome.Data.NOTHING))
+                .toArray(Act[]::new));
+        script.settle();
+        assertThat(second.events(Event.Deliver.class)).hasSize(4999);
+    }
+
+    @Test
+    void aSuccessorDoesNotInheritWhatItsPredecessorKept() {
+        Caller first = script.caller(0, "worker", true);
+        IntStream.range(0, 200).forEach(_ -> first.export());
+        script.settle();
+        script.caller(0, "worker", true);
+        script.settle();
+        assertThat(script.kernel(0).census().objects()).isZero();
+    }
+
+    @Test
+    void aClientHearsWhenItsObjectIsCollectedUnlessItIsPublished() {
+        long object = client.export();
+        client.send(new Act.Publish("label", object), new Act.Release(object, 1));
+        script.settle();
+        assertThat(client.events(Event.Collected.class)).isEmpty();
+        client.send(new Act.Publish("label", Names.NONE));
+        script.settle();
+        assertThat(client.events(Event.Collected.class)).containsExactly(new Event.Collected(object));
+    }
+
+    @Test
+    void anIdempotencyKeyIsRememberedForItsTime() {
+        callOnce();
+        script.rig.clock.runFor(SETTINGS.idempotencyMillis() - 1000);
+        callOnce();
+        assertThat(script.seen).hasSize(1);
+        script.rig.clock.runFor(1000);
+        callOnce();
+        assertThat(script.seen).hasSize(2);
+    }
+
+    @Test
+    void aClientThatStartsOnItsNextLeaseGetsAnother() {
+        Event.Lease second = client.events(Event.Lease.class).getLast();
+        assertThat(client.refusal(null, new Act.MakeObject(Names.of(0, second.firstSerial(), Names.Kind.OBJECT))))
+                .isNull();
+        assertThat(client.events(Event.Lease.class)).hasSize(3);
+    }
+
+    @Test
+    void aConnectionThatBreaksTheProtocolIsEndedWithTheReason() {
+        FromClient.Attach attach = new FromClient.Attach("s", false, 1, false, 0);
+        assertThat(ending(new FromClient.Acknowledge(0))).contains("must attach once");
+        assertThat(ending(attach, attach)).contains("must attach once");
+        assertThat(ending(attach, new FromClient.Request(2, List.of(), null, null)))
+                .contains("request 2 came after 0");
+        assertThat(ending(new FromClient.Attach("s", false, 1, true, 0))).contains("expired");
+        assertThat(ending(new FromClient.Attach("s".repeat(Limits.KEY_BYTES + 1), false, 1, false, 0)))
+                .contains("at most");
+    }
+
+    private void callOnce() {
+        long result = client.line.fresh(Names.Kind.PROMISE);
+        client.refusal(
+                new FromClient.Once("key", result), new Act.Send(ann, value("pay"), result), new Act.Keep(result));
+        assertThat(client.await(result)).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    private static String ending(FromClient... messages) {
+        Kernel kernel = Kernel.open(0, new MemoryRows(), _ -> null, SETTINGS);
+        kernel.setTime(0, 0);
+        kernel.clientConnected(1, Line.PRINCIPAL);
+        kernel.receiveFromClient(1, FromClient.encode(List.of(messages)));
+        Output.ForClient last = (Output.ForClient) kernel.seal().getLast();
+        return ((ToClient.Ended) ToClient.decode(last.packet()).getLast()).reason();
+    }
+}
