@@ -12,11 +12,9 @@ import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,5 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.simulator.World;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
@@ -14,12 +11,15 @@ import dev.vatline.oracle.program.Actor;
 import dev.vatline.oracle.program.Temperament;
 import dev.vatline.oracle.program.Troupe;
 import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.World;
 import dev.vatline.simulator.random.Performer.Parcel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +35,7 @@ final class Outsider extends ApiVoice {
     private final List<Event> events = new ArrayList<>();
     private final List<Ref> newResults = new ArrayList<>();
     private final Set<Ref> watched = new HashSet<>();
-private boolean isDying;
+    private boolean isDying;
 
     /**
      * @param sendsTogether whether each turn is one request that keeps only the results that it needs
@@ -150,9 +150,9 @@ private boolean isDying;
     }
 
     private void wakeAll() {
-if (isDying) {
-return;
-}
+        if (isDying) {
+            return;
+        }
         for (var due = troupe.nextDue(); due.isPresent(); due = troupe.nextDue()) {
             Runnable program = due.get();
             turn(() -> {

@@ -95,7 +95,7 @@ public final class RandomRun {
         world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
         faults = schedule.count();
         world.heal();
-world.await(takeover);
+        world.await(takeover);
 
         comeToRest(world);
         history = recorder.history(world.kernelIds().stream().map(world::rows).toList());
@@ -141,8 +141,12 @@ world.await(takeover);
         }
         for (int i = 0; i < setting.clients(); i++) {
             String name = "c" + i;
-String region = setting.regionNames().get(dice.nextInt(setting.regions()));
-            outsiders.add(Outsider.join(recorder, world.clientProcess(name, region, options -> options.named(name)), dice.nextBoolean(), setting));
+            String region = setting.regionNames().get(dice.nextInt(setting.regions()));
+            outsiders.add(Outsider.join(
+                    recorder,
+                    world.clientProcess(name, region, options -> options.named(name)),
+                    dice.nextBoolean(),
+                    setting));
         }
         List<Event> starts = new ArrayList<>();
         for (Ref root : roots) {

@@ -33,11 +33,12 @@ public record Setting(
     static final Duration TIMED_DELAY = Duration.ofMillis(40);
     private static final int TIMED_EVERY = 10;
 
-/** Programs this slow are still busy when elections end and damaged nodes come back. */
-private static final int SLOW_PACE_MILLIS = 700;
+    /** Programs this slow are still busy when elections end and damaged nodes come back. */
+    private static final int SLOW_PACE_MILLIS = 700;
+
     private static final Caps LOW_SOFT_LIMIT = new Caps(1000, Long.MAX_VALUE, Long.MAX_VALUE, 10_000, 100_000);
     private static final Caps LOW_CAPS = new Caps(2000, 4000, Long.MAX_VALUE, 50_000, 100_000);
-private static final List<String> REGIONS = List.of("east", "west", "south");
+    private static final List<String> REGIONS = List.of("east", "west", "south");
 
     /** Without a number of nodes, the seed chooses from two to nine. Past three, a number is rounded up to fill the regions. */
     public static Setting of(long seed, OptionalInt nodes) {
@@ -64,7 +65,9 @@ private static final List<String> REGIONS = List.of("east", "west", "south");
                 replicas,
                 vats,
                 dice.nextInt(3),
-                faults, temperament, false);
+                faults,
+                temperament,
+                false);
     }
 
     /** A cut ends a client, so such a run has none but its director. */
