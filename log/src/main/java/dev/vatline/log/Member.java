@@ -23,7 +23,6 @@ import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.SnapshotReceiver;
 import dev.vatline.log.store.Applier;
-import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import dev.vatline.log.store.Scrub;
 import dev.vatline.log.store.Store;
@@ -33,7 +32,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A replica that has passed the gate and takes part in its group. Every event ends in {@link #advance}. */
-final class Member implements SnapshotReceiver.Destination {
+final class Member {
 
     /** How many times the usual length of log is kept for a follower that is being brought up to date. */
     private static final int CATCH_UP_FACTOR = 64;
@@ -42,9 +41,9 @@ final class Member implements SnapshotReceiver.Destination {
 
     private final Context context;
     private final Scope scope;
-    private final Recovery recovery;
+
     private final Floor floor;
-    private final BiConsumer<Long, Mark> installer;
+
     private final LogWriter writer;
     private final Log log;
     private final Store store;
@@ -55,7 +54,7 @@ final class Member implements SnapshotReceiver.Destination {
     private final SnapshotReceiver snapshots;
     private final Candidacy candidacy;
     private @Nullable Term term;
-    private long lastGeneration;
+
     private long earlierCommits;
     private int knownLeader = Replica.NOBODY;
     private int knownTerm;
@@ -69,12 +68,11 @@ final class Member implements SnapshotReceiver.Destination {
     Member(Context context, Scope scope, Recovery recovery, Floor floor, BiConsumer<Long, Mark> installer) {
         this.context = context;
         this.scope = scope;
-        this.recovery = recovery;
+
         this.floor = floor;
-        this.installer = installer;
 
         long generation = recovery.generation();
-        lastGeneration = generation;
+
         writer = new LogWriter(scope, recovery.files(), context.tuning(), context.random(), this::advance);
         log = writer.log();
         store = new Store(
@@ -89,7 +87,7 @@ final class Member implements SnapshotReceiver.Destination {
         candidacy = new Candidacy(context.self(), scope, writer, floor, context.peers(), context.wishes());
         consensus = new Consensus(context.identity(), scope, writer, context.random(), candidacy);
         following = new Following(consensus, writer, store, context.peers(), this::canLead);
-        snapshots = new SnapshotReceiver(scope, context.peers(), this);
+        snapshots = new SnapshotReceiver(scope, context.peers(), new Generations(recovery, consensus, installer));
     }
 
     void start() {
@@ -212,31 +210,6 @@ final class Member implements SnapshotReceiver.Destination {
     /** Whether it is waiting for entries that only an absent peer has. */
     boolean isStranded() {
         return floor.isAbove(synced()) && consensus.leader() == Replica.NOBODY;
-    }
-
-    @Override
-    public long newGeneration() {
-        return ++lastGeneration;
-    }
-
-    @Override
-    public Checkpoint open(long generation) {
-        return recovery.openCheckpoint(generation);
-    }
-
-    @Override
-    public void delete(long generation) {
-        recovery.deleteCheckpoint(generation);
-    }
-
-    /** A log that reaches the snapshot may have entries after it that were acknowledged, and must be kept. */
-    @Override
-    public boolean install(long generation, Mark mark) {
-        boolean isNeeded = mark.position().index() > consensus.commitIndex() && !log.holds(mark.position());
-        if (isNeeded) {
-            installer.accept(generation, mark);
-        }
-        return isNeeded;
     }
 
     private void advance() {

@@ -1,5 +1,9 @@
 package dev.vatline.log;
 
+import dev.vatline.log.Phase.Busy;
+import dev.vatline.log.Phase.Closed;
+import dev.vatline.log.Phase.Serving;
+import dev.vatline.log.Phase.Waiting;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.log.file.Pledge;
 import dev.vatline.log.file.Position;
@@ -14,7 +18,7 @@ import dev.vatline.log.raft.Timing;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;
 import dev.vatline.platform.Loop;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -31,17 +35,6 @@ final class OpenReplica implements Replica {
     private static final long HAND_OVER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int LONE_TICKS = 10;
 
-    private sealed interface Phase {}
-
-    /** Blocking work is under way, or a pause before it. */
-    private record Busy(Role role, String problem) implements Phase {}
-
-    private record Waiting(Recovery recovery, Gate gate) implements Phase {}
-
-    private record Serving(Member member) implements Phase {}
-
-    private record Closed() implements Phase {}
-
     /** What a member had when it ended. If the disk still has as much, there is no need for the gate. */
     private record Memory(Pledge pledge, Position synced) {}
 
@@ -50,7 +43,7 @@ final class OpenReplica implements Replica {
     private final Context context;
     private final Loop loop;
     private final Storage storage;
-    private final List<Runnable> afterClose = new ArrayList<>();
+    private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
     private final Floor floor = new Floor();
     private Scope scope;
     private Phase phase = new Busy(Role.OPENING, "");
@@ -75,8 +68,8 @@ final class OpenReplica implements Replica {
         if (phase instanceof Serving(Member member)) {
             scope.run(() -> member.receive(sender, message));
         } else if (phase instanceof Waiting waiting) {
-            waiting.gate.receive(sender, message);
-            if (message instanceof Answer && waiting.gate.isOpen()) {
+            waiting.gate().receive(sender, message);
+            if (message instanceof Answer && waiting.gate().isOpen()) {
                 pass(waiting);
             }
         }
@@ -111,14 +104,7 @@ final class OpenReplica implements Replica {
             case Serving(Member member) -> member.status();
             case Busy(Role role, String problem) -> ReplicaStatus.absent(role, problem, List.of());
             case Closed _ -> ReplicaStatus.absent(Role.CLOSED, "", List.of());
-            case Waiting(Recovery recovery, Gate gate) -> {
-                String damage = recovery.damage().isEmpty() ? "" : recovery.damage() + "; ";
-                String problem =
-                        isBeyondRepair(recovery, gate) && gate.awaited().isEmpty()
-                                ? "there is no other replica to repair it from, so it must be restored from a backup."
-                                : gate.problem();
-                yield ReplicaStatus.absent(Role.WAITING, damage + problem, gate.awaited());
-            }
+            case Waiting waiting -> waiting.status();
         };
     }
 
@@ -141,8 +127,11 @@ final class OpenReplica implements Replica {
 
     @Override
     public boolean overrideGate() {
-        if (phase instanceof Waiting waiting && !isBeyondRepair(waiting.recovery, waiting.gate)) {
-            LOGGER.warn("The gate of group {} was overridden: {}", group(), waiting.gate.problem());
+        if (phase instanceof Waiting waiting && !waiting.isBeyondRepair()) {
+            LOGGER.warn(
+                    "The gate of group {} was overridden: {}",
+                    group(),
+                    waiting.gate().problem());
             floor.remove();
             pass(waiting);
             return true;
@@ -160,19 +149,15 @@ final class OpenReplica implements Replica {
 
     @Override
     public void close(Runnable then) {
-        if (phase instanceof Closed) {
-            if (afterClose.isEmpty()) {
-                loop.execute(then);
-            } else {
-                afterClose.add(then);
-            }
+        if (phase instanceof Closed && afterClose.isEmpty()) {
+            loop.execute(then);
             return;
         }
         afterClose.add(then);
         end(new Closed(), () -> {
-            List<Runnable> waiting = List.copyOf(afterClose);
-            afterClose.clear();
-            waiting.forEach(Runnable::run);
+            while (!afterClose.isEmpty()) {
+                afterClose.remove().run();
+            }
         });
     }
 
@@ -225,8 +210,10 @@ final class OpenReplica implements Replica {
     }
 
     private void pass(Waiting waiting) {
-        floor.raiseTo(waiting.gate);
-        join(waiting.recovery, waiting.gate.pledge(waiting.recovery.files().pledge()));
+        floor.raiseTo(waiting.gate());
+        join(
+                waiting.recovery(),
+                waiting.gate().pledge(waiting.recovery().files().pledge()));
     }
 
     private void join(Recovery recovery, Pledge pledge) {
@@ -246,7 +233,7 @@ final class OpenReplica implements Replica {
     }
 
     private void install(long generation, Mark mark) {
-        Pledge pledge = ((Serving) phase).member.pledge();
+        Pledge pledge = ((Serving) phase).member().pledge();
         long salt = context.random().nextLong();
         LOGGER.info(
                 "Group {} installs a snapshot at entry {}",
@@ -296,8 +283,8 @@ final class OpenReplica implements Replica {
         if (phase instanceof Serving(Member member)) {
             member.tick();
         } else if (phase instanceof Waiting waiting) {
-            waiting.gate.ask(context.wishes().members());
-            if (waiting.gate.isOpen()) {
+            waiting.gate().ask(context.wishes().members());
+            if (waiting.gate().isOpen()) {
                 pass(waiting);
             }
         }
@@ -313,9 +300,5 @@ final class OpenReplica implements Replica {
         boolean isAlone = phase instanceof Serving(Member member) && member.isAlone();
         Scope current = scope;
         ticker = loop.schedule(isAlone ? nanos * LONE_TICKS : nanos, () -> current.run(this::tick));
-    }
-
-    private static boolean isBeyondRepair(Recovery recovery, Gate gate) {
-        return recovery.hasLostCheckpoint() && !gate.hasAnswers();
     }
 }

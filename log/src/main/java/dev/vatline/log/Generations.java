@@ -1,0 +1,50 @@
+package dev.vatline.log;
+
+import dev.vatline.log.file.Log;
+import dev.vatline.log.raft.Consensus;
+import dev.vatline.log.raft.SnapshotReceiver;
+import dev.vatline.log.store.Checkpoint;
+import dev.vatline.log.store.Mark;
+import java.util.function.BiConsumer;
+
+/** Where a member receives snapshots: each in a generation of its own, beside the one in use. */
+final class Generations implements SnapshotReceiver.Destination {
+    private final Recovery recovery;
+    private final Log log;
+    private final Consensus consensus;
+    private final BiConsumer<Long, Mark> installer;
+    private long last;
+
+    Generations(Recovery recovery, Consensus consensus, BiConsumer<Long, Mark> installer) {
+        this.recovery = recovery;
+        this.log = recovery.files().log();
+        this.consensus = consensus;
+        this.installer = installer;
+        this.last = recovery.generation();
+    }
+
+    @Override
+    public long newGeneration() {
+        return ++last;
+    }
+
+    @Override
+    public Checkpoint open(long generation) {
+        return recovery.openCheckpoint(generation);
+    }
+
+    @Override
+    public void delete(long generation) {
+        recovery.deleteCheckpoint(generation);
+    }
+
+    /** A log that reaches the snapshot may have entries after it that were acknowledged, and must be kept. */
+    @Override
+    public boolean install(long generation, Mark mark) {
+        boolean isNeeded = mark.position().index() > consensus.commitIndex() && !log.holds(mark.position());
+        if (isNeeded) {
+            installer.accept(generation, mark);
+        }
+        return isNeeded;
+    }
+}

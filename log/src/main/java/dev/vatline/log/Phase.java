@@ -1,0 +1,29 @@
+package dev.vatline.log;
+
+import dev.vatline.log.raft.Gate;
+
+/** Where a replica is in its life. */
+sealed interface Phase {
+    /** Blocking work is under way, or a pause before it. */
+    record Busy(ReplicaStatus.Role role, String problem) implements Phase {}
+
+    /** It has read its disk, and is at the gate. */
+    record Waiting(Recovery recovery, Gate gate) implements Phase {
+        /** Whether going on would mean starting from nothing. */
+        boolean isBeyondRepair() {
+            return recovery.hasLostCheckpoint() && !gate.hasAnswers();
+        }
+
+        ReplicaStatus status() {
+            String damage = recovery.damage().isEmpty() ? "" : recovery.damage() + "; ";
+            String problem = isBeyondRepair() && gate.awaited().isEmpty()
+                    ? "there is no other replica to repair it from, so it must be restored from a backup."
+                    : gate.problem();
+            return ReplicaStatus.absent(ReplicaStatus.Role.WAITING, damage + problem, gate.awaited());
+        }
+    }
+
+    record Serving(Member member) implements Phase {}
+
+    record Closed() implements Phase {}
+}
