@@ -40,7 +40,7 @@ public record Setting(
     private static final Caps LOW_CAPS = new Caps(2000, 4000, Long.MAX_VALUE, 50_000, 100_000);
     private static final List<String> REGIONS = List.of("east", "west", "south");
 
-    /** Without a number of nodes, the seed chooses from two to nine. Past three, a number is rounded up to fill the regions. */
+    /** Without a number of nodes, the seed chooses from two to nine. They fill as many regions as they evenly can. */
     public static Setting of(long seed, OptionalInt nodes) {
         SplittableRandom dice = new SplittableRandom(~seed);
         if (seed % TIMED_EVERY == 0 && nodes.isEmpty()) {
@@ -49,7 +49,10 @@ public record Setting(
         }
         int count = nodes.orElse(new int[] {2, 3, 3, 3, 3, 3, 4, 6, 6, 9}[dice.nextInt(10)]);
         int replicas = count >= 3 && dice.nextInt(4) > 0 ? 3 : 1;
-        int regions = count <= 3 && replicas == 3 && dice.nextBoolean() ? 1 : count == 4 ? 1 : Math.min(count, 3);
+        int regions = count % 3 == 0 ? 3 : count % 2 == 0 && count != 4 ? 2 : 1;
+        if (count == 3 && replicas == 3 && dice.nextBoolean()) {
+            regions = 1;
+        }
         Set<Fault> faults = EnumSet.allOf(Fault.class);
         int percent = dice.nextBoolean() ? 80 : 30;
         faults.removeIf(_ -> dice.nextInt(100) >= percent);
@@ -58,16 +61,7 @@ public record Setting(
             temperament = temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS);
         }
         int vats = Math.max(2, Math.min(count, 3) + dice.nextInt(3) + (count > 9 ? count / 2 : 0));
-        return new Setting(
-                seed,
-                regions,
-                Math.ceilDiv(count, regions),
-                replicas,
-                vats,
-                dice.nextInt(3),
-                faults,
-                temperament,
-                false);
+        return new Setting(seed, regions, count / regions, replicas, vats, dice.nextInt(3), faults, temperament, false);
     }
 
     /** A cut ends a client, so such a run has none but its director. */
