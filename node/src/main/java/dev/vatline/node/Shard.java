@@ -68,7 +68,7 @@ final class Shard implements Channels.Events {
     void charterChanged() {
         hosts.followCharter();
         channels.charterChanged();
-        copies.charterChanged();
+
         List.copyOf(clients).forEach(ClientPort::charterChanged);
     }
 

@@ -5,9 +5,7 @@ import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Hides a packet that is lost between regions. On a quiet connection TCP needs 200 ms or more to notice, so the same
@@ -17,14 +15,16 @@ import java.util.Set;
  * one copy arriving long after the other, the path is losing packets, and for a while every link sends them.
  */
 public final class Copies {
-    private static final int SAMPLED_NODES = 8;
+    private static final int SAMPLED_NODES = 2;
+    private static final long REVIEW_MILLIS = 5_000;
+    private static final int FEWEST_SAMPLES = 3;
     private static final int MAX_PACKET_BYTES = 16 << 10;
 
     /** On a connection busier than this, the packets behind a lost one let TCP notice by itself. */
     private static final int MAX_COPIES_PER_SECOND = 2_000;
 
     private static final long LATE_MILLIS = 60;
-    private static final long LOSSY_MILLIS = 60_000;
+    private static final long LOSSY_MILLIS = 30_000;
 
     /** A twin that has not come in this time is no longer expected. */
     private static final long FORGET_MILLIS = 3_000;
@@ -44,7 +44,8 @@ public final class Copies {
     private final boolean isEnabled;
     private final Map<Integer, Flow> outgoing = new HashMap<>();
     private final Map<Integer, Flow> incoming = new HashMap<>();
-    private final Set<Integer> sampled = new HashSet<>();
+    private final Map<Integer, Integer> packetsBySampledNode = new HashMap<>();
+    private long reviewMillis = Long.MIN_VALUE;
     private long lossyUntilMillis = Long.MIN_VALUE;
     private long second;
     private int copiesThisSecond;
@@ -63,7 +64,7 @@ public final class Copies {
 
     /** Sends a second copy of a packet, if one is worth its cost. */
     public void offer(int node, LinkPacket sent) {
-        if (sent.serial() == 0 || sent.packet().length > MAX_PACKET_BYTES || !warm(node)) {
+        if (sent.serial() == 0 || sent.packet().length > MAX_PACKET_BYTES || !isWanted(node) || !warm(node)) {
             return;
         }
         long now = loop.steadyMillis() / 1000;
@@ -76,17 +77,9 @@ public final class Copies {
         }
     }
 
-    /** Opens the second connection if this node should get copies, and returns whether both are ready. */
+    /** Opens the second connection to a node in another region, and returns whether both are ready. */
     public boolean warm(int node) {
-        if (!isFar(node)) {
-            return false;
-        }
-        if (sampled.size() < SAMPLED_NODES) {
-            sampled.add(node);
-        }
-        return (sampled.contains(node) || loop.steadyMillis() < lossyUntilMillis)
-                && channels.warm(node, Lane.COPIES)
-                && channels.warm(node, Lane.LINKS);
+        return isFar(node) && channels.warm(node, Lane.COPIES) && channels.warm(node, Lane.LINKS);
     }
 
     /** Whether a packet should go to its kernel. A copy may not overtake an earlier packet that had none. */
@@ -122,9 +115,19 @@ public final class Copies {
         lossyUntilMillis = loop.steadyMillis() + LOSSY_MILLIS;
     }
 
-    /** A node that was removed makes room among the sampled ones. */
-    public void charterChanged() {
-        sampled.removeIf(node -> self.map().node(node).standing() == ClusterMap.Standing.REMOVED);
+    /** The first nodes that packets go to are sampled, until they carry too few to show a loss. */
+    private boolean isWanted(int node) {
+        long now = loop.steadyMillis();
+        if (now >= reviewMillis) {
+            reviewMillis = now + REVIEW_MILLIS;
+            packetsBySampledNode.values().removeIf(packets -> packets < FEWEST_SAMPLES);
+            packetsBySampledNode.replaceAll((_, _) -> 0);
+        }
+        boolean isSampled = packetsBySampledNode.size() < SAMPLED_NODES || packetsBySampledNode.containsKey(node);
+        if (isSampled) {
+            packetsBySampledNode.merge(node, 1, Integer::sum);
+        }
+        return isSampled || now < lossyUntilMillis;
     }
 
     private void noteTwin(Sender sender, long afterMillis) {
