@@ -46,6 +46,14 @@ The fault schedule first allowed a disk to be destroyed as soon as every kernel 
 with a kernel refusing to serve: its third replica had not yet joined, so two of three disks were empty. The refusal was right
 and the schedule was wrong. A world now starts only once every replica has joined, and 1,500 seeds passed.
 
+## Longer storms
+
+Runs of 45 simulated seconds, with syncs of up to 40 ms and a random subset of the faults, failed once in 2,794: a leader threw
+from inside MicroRaft. The first guess, a false acknowledgment, was wrong. MicroRaft keeps a tenth of its snapshot interval before
+each snapshot, and when it was restored less than that before one, it claims entries that it never had. Only runs that pass a
+thousand commits could reach it. An interval of 16 makes the tenth one entry, which it always has. `RestartPointTest` fails
+without that, and 1,814 further storms passed.
+
 ## Can the scenarios fail?
 
 Each rule was taken out of the kernel by hand, and the order, crash and overload scenarios were run.

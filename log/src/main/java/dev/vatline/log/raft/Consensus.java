@@ -41,13 +41,19 @@ public final class Consensus {
     /** The most entries that a leader may have uncommitted. */
     public static final int PENDING_ENTRIES = 512;
 
+    /**
+     * MicroRaft keeps a tenth of this many entries before each snapshot, and trips over them if it was restored after
+     * them. Below twenty it keeps one, which it always has.
+     */
+    private static final int ENTRIES_BETWEEN_SNAPSHOTS = 16;
+
     /** MicroRaft refuses entries once its ring is full, and a follower hears of commits late. */
     private static final RaftConfig CONFIG = RaftConfig.newBuilder()
             .setLeaderHeartbeatPeriodSecs(1)
             .setLeaderHeartbeatTimeoutSecs(Timing.SILENT_TICKS)
             .setLeaderElectionTimeoutMillis(Timing.ELECTION_MILLIS)
             .setMaxPendingLogEntryCount(8 * PENDING_ENTRIES)
-            .setCommitCountToTakeSnapshot(2 * PENDING_ENTRIES)
+            .setCommitCountToTakeSnapshot(ENTRIES_BETWEEN_SNAPSHOTS)
             .setAppendEntriesRequestBatchSize(1)
             .setTransferSnapshotsFromFollowersEnabled(false)
             .setRaftNodeReportPublishPeriodSecs(RaftClock.NEVER)
