@@ -11,7 +11,7 @@ import java.util.List;
  */
 final class Link {
     private static final long NEVER = Long.MAX_VALUE;
-    private static final int WINDOW_BYTES = 12 << 20;
+
     private static final int DOUBTFUL_WINDOW_BYTES = 64 << 10;
     private static final int PACKET_BYTES = 1 << 20;
     private static final int MAX_DOUBLINGS = 2;
@@ -51,7 +51,7 @@ final class Link {
 
     /** Whether the link is moving, and one more batch could fill its window, so that later frames would queue. */
     boolean isCrowded() {
-        return timeouts == 0 && outbox.backlogBytes() > WINDOW_BYTES / 2;
+        return timeouts == 0 && outbox.backlogBytes() > Links.WINDOW_BYTES / 2;
     }
 
     /** Sends what is waiting at the next seal, or lets it wait a little for other traffic. */
@@ -136,7 +136,7 @@ final class Link {
     private List<Bundle> nextBundles() {
         List<Bundle> bundles = new ArrayList<>();
         boolean isDoubtful = timeouts > 0;
-        long limit = Math.min(inFlightBytes + PACKET_BYTES, isDoubtful ? DOUBTFUL_WINDOW_BYTES : WINDOW_BYTES);
+        long limit = Math.min(inFlightBytes + PACKET_BYTES, isDoubtful ? DOUBTFUL_WINDOW_BYTES : Links.WINDOW_BYTES);
         while (transmitted < outbox.sent() && inFlightBytes < limit) {
             Bundle bundle = outbox.bundleAfter(transmitted);
             bundles.add(bundle);

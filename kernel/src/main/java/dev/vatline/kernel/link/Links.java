@@ -30,6 +30,9 @@ public final class Links {
     /** How long to wait before asking again whether a link is crowded. */
     public static final int CROWDED_MILLIS = 4;
 
+    /** The most that a link sends before it waits for an acknowledgment. */
+    public static final int WINDOW_BYTES = 12 << 20;
+
     private final int self;
     private final Store store;
     private final Settings settings;

@@ -46,6 +46,9 @@ public final class Connections {
     /** A connection with less than this under way is not what crowds a link. */
     private static final int FAIR_SHARE_BYTES = 512 << 10;
 
+    /** The same, once many connections together have filled the link's window. */
+    private static final int SMALL_SHARE_BYTES = 48 << 10;
+
     private static final int REVIEW_MILLIS = 250;
     private static final int STEP_WAITERS = 64;
 
@@ -217,7 +220,9 @@ public final class Connections {
     }
 
     private boolean crowdsLink(long undeliveredBytes, int kernel) {
-        return undeliveredBytes > FAIR_SHARE_BYTES && links.isCrowded(kernel);
+        return undeliveredBytes > SMALL_SHARE_BYTES
+                && links.isCrowded(kernel)
+                && (undeliveredBytes > FAIR_SHARE_BYTES || links.backlogBytes(kernel) > Links.WINDOW_BYTES * 2 / 3);
     }
 
     private long undeliveredBytes(long vat, int connection) {

@@ -15,7 +15,7 @@ public final class Store {
     public static final int VERSION = 1;
 
     private static final byte[] HEADER_KEY = {Space.HEADER.code()};
-    private static final int FULL_BATCH_CHANGES = 20_000;
+    private static final int FULL_BATCH_CHANGES = 5_000;
     private static final int FULL_BATCH_BYTES = 4 << 20;
 
     private final int kernel;
@@ -95,6 +95,11 @@ public final class Store {
 
     public boolean hasChanges() {
         return changes > 0;
+    }
+
+    /** Roughly how much has been done since the last flush, in rows. */
+    public long effort() {
+        return changes + handledBytes / Table.USUAL_ROW_BYTES;
     }
 
     /** Notes bytes that stay in memory until the next flush. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Table<V> {
     /** Large rows count against the cache as if they were several of this size. */
-    private static final int USUAL_ROW_BYTES = 256;
+    static final int USUAL_ROW_BYTES = 256;
 
     private final Store store;
     private final Space space;

@@ -15,6 +15,9 @@ import java.util.Objects;
 public final class Scheduler {
     private static final int SLICE_STEPS = 16;
 
+    /** A slice also ends after this many rows, so a vat with heavy turns gets fewer of them. */
+    private static final int SLICE_EFFORT = 256;
+
     private final Store store;
     private final Vats vats;
     private final Heap heap;
@@ -45,21 +48,22 @@ public final class Scheduler {
         ending = new Ending(vats, heap, continuations, pacing, sessions, protocol);
     }
 
-    /** Does up to {@code budget} steps of an agenda's task, and returns how many. */
+    /** Does up to {@code budget} steps of an agenda's task, and returns how many they count as. */
     public int run(long id, int budget) {
         Vat vat = vats.edit(id);
+        long effortLimit = store.effort() + SLICE_EFFORT;
         int steps = 0;
         boolean hasMore;
         do {
             hasMore = vat.isEnding ? ending.step(vat) : step(vat);
             protocol.router.endStep();
             steps++;
-        } while (hasMore && steps < Math.min(budget, SLICE_STEPS) && !store.isBatchFull());
+        } while (hasMore && steps < Math.min(budget, SLICE_STEPS) && store.effort() < effortLimit);
         vat.isScheduled = false;
         if (hasMore) {
             vats.wake(vat);
         }
-        return steps;
+        return store.effort() < effortLimit ? steps : SLICE_STEPS;
     }
 
     public void ring(Alarms.Alarm alarm) {
