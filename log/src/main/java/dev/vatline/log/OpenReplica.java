@@ -291,14 +291,17 @@ final class OpenReplica implements Replica {
         scheduleTick();
     }
 
-    /** Ticks are uneven, so that two followers do not stand at the same moment every time. */
+    /** A node's replicas tick together, in one wake-up. Nodes are out of step, so that two seldom stand at once. */
     private void scheduleTick() {
         if (ticker != null) {
             ticker.cancel();
         }
-        long nanos = context.random().nextLong(Timing.TICK_NANOS * 8 / 10, Timing.TICK_NANOS * 12 / 10);
+
         boolean isAlone = phase instanceof Serving(Member member) && member.isAlone();
+        long periodNanos = isAlone ? Timing.TICK_NANOS * LONE_TICKS : Timing.TICK_NANOS;
+        long phaseNanos =
+                Math.floorMod(loop.steadyNanos() + context.self() * (Timing.TICK_NANOS * 37 / 100), periodNanos);
         Scope current = scope;
-        ticker = loop.schedule(isAlone ? nanos * LONE_TICKS : nanos, () -> current.run(this::tick));
+        ticker = loop.schedule(periodNanos - phaseNanos, () -> current.run(this::tick));
     }
 }

@@ -5,6 +5,7 @@ import dev.vatline.platform.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -16,6 +17,7 @@ public final class LogWriter {
     private static final int WRITE_BYTES = 2 << 20;
     private static final int CACHED_ENTRIES = 1024;
     private static final int WAITERS = 64;
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int SMALL_ENTRY_BYTES = 512;
     private static final int RETAINED_ENTRIES = 1 << 20;
 
@@ -45,6 +47,7 @@ public final class LogWriter {
     private long writeStartNanos;
     private long lastWriteNanos;
     private long progressNanos;
+    private long usualWaitNanos;
     private boolean isWriting;
 
     private boolean isSealed;
@@ -64,6 +67,7 @@ public final class LogWriter {
         this.syncedIndex = log.lastIndex();
         this.isSealed = syncedIndex == log.base().index();
         this.writeStartNanos = scope.nowNanos();
+        this.progressNanos = writeStartNanos;
     }
 
     public Log log() {
@@ -136,13 +140,16 @@ public final class LogWriter {
         groupCommitIndex = index;
         if (Math.min(index, syncedIndex) > commitIndex) {
             commitIndex = Math.min(index, syncedIndex);
-            progressNanos = scope.nowNanos();
+            long nowNanos = scope.nowNanos();
+            usualWaitNanos +=
+                    (Math.min(nowNanos - progressNanos, 2 * usualWaitNanos + STALL_NANOS) - usualWaitNanos) / 16;
+            progressNanos = nowNanos;
         }
     }
 
-    /** How long entries have waited with none of them committing. */
-    public long stalledNanos() {
-        return commitIndex == log.lastIndex() ? 0 : scope.nowNanos() - progressNanos;
+    /** Whether entries have waited much longer than usual with none of them committing. */
+    public boolean isStalled() {
+        return commitIndex < log.lastIndex() && scope.nowNanos() - progressNanos > 2 * usualWaitNanos + STALL_NANOS;
     }
 
     /** Sends a packet once the log and the pledge, as they are now, have been synced. That may be at once, or never if

@@ -28,12 +28,10 @@ public final class Feed {
     /** Packets are cheap when few are in flight. Past that, entries gather for a moment or until an answer comes. */
     private static final int EAGER_PACKETS = 2;
 
-    private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long GATHER_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
     /** A follower that a majority does not need is sent entries this often, unless commits stall without it. */
     private static final long SPARE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** Entries that are gathering are looked at this often, if nothing else happens. */
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -220,7 +218,7 @@ public final class Feed {
 
     /** How much longer the unsent entries should wait for company. */
     private long gatherNanos() {
-        boolean isSpare = !isUrgent && source.writer.stalledNanos() < STALL_NANOS;
+        boolean isSpare = !isUrgent && !source.writer.isStalled();
         long pauseNanos = isSpare ? SPARE_NANOS : flights.size() >= EAGER_PACKETS ? GATHER_NANOS : 0;
         boolean isMuch = log.lastIndex() - sentIndex >= GATHERED_ENTRIES
                 || log.entry(sentIndex + 1).length() >= partBytes() / 8;
