@@ -1,0 +1,36 @@
+# The store under the log
+
+## One overlay, rolled back
+
+A leader must read its uncommitted writes. The plain design has a map for those above a map for committed ones, so each
+write is hashed twice. We keep one map, and a deposed leader throws it away and replays the log since the checkpoint,
+which is the same code as a restart. Deposition is rare and the replay is bounded. The two-map design was not built.
+
+A space is kept in order only once somebody scans it, so followers only hash. In a profile of `bench calls` with one
+replica the whole log was about a sixth of the Java samples, most of it that hash table.
+
+## Ingested tables
+
+A checkpoint is sorted, built as table files and ingested, with its position under the empty key. RocksDB's write-ahead
+log and memory tables are never used, so a database for each replica costs almost nothing beyond the shared cache, and
+a snapshot can be received into a folder of its own. With one replica and a 512 MiB heap, 10 GiB of 64 KiB rows went in
+at 307 MiB a second, and the replica restarted in 148 ms. Three million rows of 40 bytes left 36 MiB of heap in use.
+
+Two guesses about RocksDB were wrong.
+
+- **Reads of new rows took 119 µs.** The table writer drops its file from the page cache as it goes, and the Java
+  binding cannot turn that off. Reading each table of small rows back once brought that to 21 µs.
+- **`suggestCompactRange` did nothing.** After a queue of 2 GB was drained, 314 MB stayed on disk under 25 KB of
+  deletions. We first blamed our trigger, and then the number of levels, and changed both to no effect. Listing the
+  files before and after the call showed that none moved. A real compaction on its own thread leaves 27 MB, most of it
+  RocksDB's library and the log.
+
+A miss that reaches RocksDB costs 2.5 to 7 µs on a busy machine, so the checkpoint records which spaces it has any rows
+in, and the others are never asked.
+
+## Rebuilding a replica, then losing the leader
+
+With 2 GiB of rows and 62 MiB a second of writes, failover just after a rebuild took 8.8 s. The rebuilt replica called
+itself a follower while it was still far behind, and the other follower had trimmed the log that it needed, so the new
+leader had to send a second snapshot before it could commit. Now the leader tells its followers how much log the
+slowest needs, and a replica that is far behind says so.

@@ -1,0 +1,42 @@
+# The gate for old, empty and damaged disks
+
+Raft assumes that a disk never forgets. A restored disk forgets and looks valid, so each restart asks every other voter
+what it has, and backs no log behind the best. The idea is short. These were the holes in its first form.
+
+| Found by | What went wrong | Rule now |
+|---|---|---|
+| Random runs, 3 in 100 | The best log was a learner's, or its disk was lost a moment later. Its end had never committed, nobody could reach it, and the group waited for ever. | Only voters set the floor. A replica with no leader asks again after 2 s and lowers its floor, but never below a known commit. |
+| Random runs, 1 in 7,000 | The group had moved to other members. Its three founders came up empty, agreed that there was no history, and founded it again. Commits were lost. | Unless a leader answers, the members that the node names must answer too. |
+| A named test | A group grew from one member. The founder returned empty, believed from the start of the log that it was the only voter, and elected itself with no packet for the gate to drop. | A lone voter's clock does not run while it is below its floor. |
+| A named test | After an override, a member returned with commits that the group had given up. MicroRaft answered the leader with its commit index, unchecked. | The leader must show that it has a follower's last commit. If it differs, the follower discards its state. |
+| Reasoning | Two damaged replicas would each repair itself from the third, which may be behind. | A replica records that it is impaired until it has caught up. If those could have held a commit alone, the gate stays shut. |
+
+One step of the original design turned out to be unnecessary: forcing an election when the leader believes that a
+replica has more than it does. The leader's stale count can commit only entries that it had when it answered, and those
+are under the replica's floor. Our feed simply backs up.
+
+## One way to recover
+
+A failed sync, a full disk, a damaged checkpoint and a finished snapshot all end the replica's tasks, close its files and
+open them again. Retrying a failed write in place was the alternative. It would have needed a stalled state in the
+writer, the store and the leader, and a second one for RocksDB, whose errors persist. Opening again is the path that
+every crash test already covers. If the disk still has what the replica remembers syncing, it skips the gate, so a full
+disk does not wait for a dead peer.
+
+Linux marks pages clean when a sync fails, so they can be read back although the disk lacks them. The last frame is
+therefore written again at each opening. The simulated disk behaves the same way.
+
+## Do the tests notice?
+
+Each safeguard was removed in turn.
+
+| Removed | Random runs that fail, of 300 | Named tests of the gate and disk that fail |
+|---|---|---|
+| Waiting for answers | 45 | 10 |
+| The floor | 35 | 3 |
+| The leader's own sync before a commit | 31 | 0 |
+| The follower's sync before it acknowledges | 3 | 1 |
+| Writing the last frame again | 2 | 1 |
+| Telling damage from a torn tail | 0 | 2 |
+
+The last row is as it should be: with peers, the gate makes a shortened log harmless.
