@@ -9,11 +9,15 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.bench.calls.Counter;
 import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.kernel.Census;
+import dev.vatline.platform.tls.Authority;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What the simulator cannot show of the client: its threads, the garbage collector and real processes. */
 @Timeout(120)
@@ -149,6 +154,16 @@ class ClientIT {
         assertThatThrownBy(() -> Client.connect(cluster.clientOptions("eu").withToken("wrong")))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("token");
+    }
+
+    @Test
+    void aWrongAuthorityIsReportedWithoutWaiting(@TempDir Path folder) throws Exception {
+        ClientOptions right = cluster.clientOptions("eu");
+        Authority.create(folder, Instant.now());
+        ClientOptions wrong = ClientOptions.of(right.addresses(), folder.resolve("authority.pem"), right.token())
+                .withPatience(Duration.ofDays(1));
+
+        assertThatThrownBy(() -> Client.connect(wrong)).hasMessageContaining("not from this cluster's authority");
     }
 
     private static long objects() {

@@ -40,7 +40,7 @@ final class Lifecycle {
     /** Ends the session unless it starts in time. */
     void limitStart() {
         session.onLoop(() -> {
-            var timer = environment.loop().schedule(options.patience().toNanos(), () -> {
+            var timer = environment.loop().schedule(Waits.nanos(options.patience()), () -> {
                 String trouble = Objects.requireNonNullElse(scout, session).line.trouble();
                 session.end(Failures.notRun("Unreachable", "no session after " + patience() + "; " + trouble));
             });
@@ -51,7 +51,7 @@ final class Lifecycle {
     /** @param fromExportedMethod whether the caller is the exported method that is running, which it cannot wait for */
     void close(boolean fromExportedMethod) {
         CompletableFuture<Void> running = session.deliveries.stop();
-        session.onLoop(() -> environment.loop().schedule(options.patience().toNanos(), this::giveUp));
+        session.onLoop(() -> environment.loop().schedule(Waits.nanos(options.patience()), this::giveUp));
         var _ = (fromExportedMethod ? CompletableFuture.completedFuture(null) : running)
                 .thenRun(() -> session.onLoop(session::leave));
         boolean endedBefore = session.ended.isDone();

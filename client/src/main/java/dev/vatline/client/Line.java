@@ -8,7 +8,9 @@ import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.ToNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,10 @@ final class Line implements Connection.Listener {
     private final Route route;
     private final Owner owner;
     private final Pulse pulse = new Pulse();
+
+    /** The first addresses whose certificates were refused. Once that is all of them, waiting will not help. */
+    private final Set<Address> untrusted = new HashSet<>();
+
     private @Nullable Connection connection;
     private Loop.@Nullable Timer retry;
     private Address address;
@@ -131,7 +137,15 @@ final class Line implements Connection.Listener {
 
     @Override
     public void closed(Connection from, String reason) {
-        if (from.equals(connection)) {
+        if (!from.equals(connection)) {
+            return;
+        }
+        if (route.mapVersion() == 0 && reason.contains("certificate")) {
+            untrusted.add(address);
+        }
+        if (route.mapVersion() == 0 && untrusted.containsAll(options.addresses())) {
+            owner.rejected(address + ": " + reason);
+        } else {
             lost(reason);
         }
     }

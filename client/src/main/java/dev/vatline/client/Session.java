@@ -25,10 +25,8 @@ final class Session implements Line.Owner {
 
     private static final String CUT = "ConnectionCut";
 
-    /** Acknowledgments and releases wait for other traffic or for the next tick, unless this much has gathered. */
-    private static final int LAZY_COUNT = 256;
-
-    private static final int LAZY_BYTES = 256 << 10;
+    /** Releases wait for the next tick, unless this many have gathered. */
+    private static final int LAZY_RELEASES = 256;
 
     /** How long a new session waits for its kernel, if any other would do. */
     private static final int TICKS_TO_CHOOSE_AGAIN = 50;
@@ -48,6 +46,7 @@ final class Session implements Line.Owner {
     private final Environment environment;
     private final ClientOptions options;
     private final Leases leases = new Leases();
+    private final Receipts receipts = new Receipts();
     private final Outbox outbox = new Outbox();
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
     private final Binder binder;
@@ -61,9 +60,6 @@ final class Session implements Line.Owner {
     private boolean leaveSent;
     private volatile boolean lostWork;
     private int ticksUnattached;
-    private long eventsSeen;
-    private long eventsAcknowledged;
-    private long unacknowledgedBytes;
 
     Session(ClientOptions options, Environment environment) {
         this.options = options;
@@ -80,11 +76,7 @@ final class Session implements Line.Owner {
     /** Runs a task on the loop, unless the session has ended by then. */
     void onLoop(Runnable task) {
         if (!ended.isDone()) {
-            environment.loop().execute(() -> {
-                if (!ended.isDone()) {
-                    task.run();
-                }
-            });
+            environment.loop().execute(() -> guard(task));
         }
     }
 
@@ -94,7 +86,7 @@ final class Session implements Line.Owner {
                 options.session(),
                 () -> "%016x%016x".formatted(incarnation, environment.random().nextLong()));
         line.dial();
-        ticker = environment.loop().schedule(Pulse.TICK_NANOS, this::tick);
+        ticker = environment.loop().schedule(Pulse.TICK_NANOS, () -> guard(this::tick));
     }
 
     /** Takes no more work, and ends the incarnation once all that it has taken is saved. */
@@ -138,11 +130,28 @@ final class Session implements Line.Owner {
     @Override
     public void opened() {
         attached = false;
-        line.send(List.of(new FromClient.Attach(name, options.session() != null, incarnation, resuming, eventsSeen)));
+        line.send(List.of(
+                new FromClient.Attach(name, options.session() != null, incarnation, resuming, receipts.seen())));
     }
 
     @Override
     public void received(List<ToClient> messages) {
+        guard(() -> handle(messages));
+    }
+
+    /** A fault in the client itself ends it, so that its callers get an error and do not wait for ever. */
+    private void guard(Runnable task) {
+        try {
+            if (!ended.isDone()) {
+                task.run();
+            }
+        } catch (RuntimeException | Error fault) {
+            end(Failures.unknown("ClientFailed", fault.toString()));
+            throw fault;
+        }
+    }
+
+    private void handle(List<ToClient> messages) {
         for (ToClient message : messages) {
             switch (message) {
                 case ToClient.Attached(long savedRequest) -> {
@@ -158,9 +167,7 @@ final class Session implements Line.Owner {
                     }
                 }
                 case ToClient.Numbered(long number, Event event) -> {
-                    if (number == eventsSeen + 1) {
-                        eventsSeen = number;
-                        unacknowledgedBytes += event.sizeBytes();
+                    if (receipts.accept(number, event)) {
                         line.progressed();
                         handle(event);
                     }
@@ -210,7 +217,7 @@ final class Session implements Line.Owner {
     }
 
     private void tick() {
-        ticker = environment.loop().schedule(Pulse.TICK_NANOS, this::tick);
+        ticker = environment.loop().schedule(Pulse.TICK_NANOS, () -> guard(this::tick));
         line.tick();
         if (!resuming && options.session() == null && ++ticksUnattached % TICKS_TO_CHOOSE_AGAIN == 0) {
             chooseAgain();
@@ -264,21 +271,13 @@ final class Session implements Line.Owner {
         if (!attached || !line.isOpen() || leaveSent) {
             return;
         }
-        if (!leaving && (due || scope.holdings.debtCount() >= LAZY_COUNT)) {
+        if (!leaving && (due || scope.holdings.debtCount() >= LAZY_RELEASES)) {
             release();
         }
-        boolean acknowledge = eventsSeen > eventsAcknowledged
-                && (due
-                        || outbox.hasUnsent()
-                        || eventsSeen - eventsAcknowledged >= LAZY_COUNT
-                        || unacknowledgedBytes >= LAZY_BYTES);
-        while (acknowledge || outbox.hasUnsent()) {
+        while (outbox.hasUnsent() || receipts.isOwed(due)) {
             List<FromClient> packet = outbox.takePacket();
-            if (acknowledge) {
-                packet.add(new FromClient.Acknowledge(eventsSeen));
-                eventsAcknowledged = eventsSeen;
-                unacknowledgedBytes = 0;
-                acknowledge = false;
+            if (receipts.isOwed(true)) {
+                packet.add(receipts.acknowledge());
             }
             line.send(packet);
         }

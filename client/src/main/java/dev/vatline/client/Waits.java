@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * that the callback thread completes.
  */
 final class Waits {
+    private static final Duration CENTURY = Duration.ofDays(36_500);
+
     private final Session session;
     private final Environment environment;
 
@@ -33,7 +35,7 @@ final class Waits {
         }
         CompletableFuture<Void> either = settled.copy();
         session.onLoop(() -> {
-            var timer = environment.loop().schedule(timeout.toNanos(), () -> either.complete(null));
+            var timer = environment.loop().schedule(nanos(timeout), () -> either.complete(null));
             var _ = either.thenRun(() -> session.onLoop(timer::cancel));
         });
         block(either);
@@ -82,6 +84,11 @@ final class Waits {
         } catch (CompletionException error) {
             throw error.getCause() instanceof RuntimeException cause ? cause : error;
         }
+    }
+
+    /** No wait is longer than a century, so that a clock can add it. */
+    static long nanos(Duration wait) {
+        return (wait.compareTo(CENTURY) > 0 ? CENTURY : wait).toNanos();
     }
 
     void refuseInBlock(String what) {

@@ -10,10 +10,13 @@ import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
+import dev.vatline.kernel.Census;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -24,6 +27,7 @@ import java.util.stream.Stream;
 public final class PromisesBench {
     private static final int BATCH = 500;
     private static final int BATCHES_IN_FLIGHT = 8;
+    private static final long LEAST_BETWEEN_REPORTS = 50_000;
 
     /** These come and go first, so that compiled code and buffers are not counted as promises. */
     private static final long WARM_UP_PROMISES = 20_000;
@@ -61,7 +65,7 @@ public final class PromisesBench {
     private Figures measure(LocalCluster cluster, long count, Consumer<String> progress) {
         LocalNode node = cluster.nodes().getFirst();
         make(WARM_UP_PROMISES, _ -> {});
-        resolveAll();
+        resolveAll(cluster, _ -> {});
         Footprint before = Footprint.of(node);
 
         long startNanos = System.nanoTime();
@@ -77,7 +81,7 @@ public final class PromisesBench {
 
         progress.accept("resolving them all");
         startNanos = System.nanoTime();
-        Holder.Progress end = resolveAll();
+        Holder.Progress end = resolveAll(cluster, progress);
         double resolvingSeconds = secondsSince(startNanos);
 
         double onHeap = (double) (after.heapBytes() - before.heapBytes()) / count;
@@ -103,7 +107,7 @@ public final class PromisesBench {
 
     private void make(long count, Consumer<String> progress) {
         ArrayDeque<Promise<Void>> batches = new ArrayDeque<>();
-        long reportEvery = Math.max(count / 10 / BATCH, 100) * BATCH;
+        long reportEvery = Math.max(count / 10, LEAST_BETWEEN_REPORTS) / BATCH * BATCH;
         for (long done = 0; done < count; done += BATCH) {
             if (batches.size() == BATCHES_IN_FLIGHT) {
                 client.await(batches.remove(), Results.PATIENCE);
@@ -117,12 +121,24 @@ public final class PromisesBench {
         made += count;
     }
 
-    private Holder.Progress resolveAll() {
+    /** A call to the holder would wait behind its continuations, so their progress is read from the kernel's tables. */
+    private Holder.Progress resolveAll(LocalCluster cluster, Consumer<String> progress) {
         Promise<Void> resolved = decider.resolveAll();
-        Holder.Progress end = Results.poll(
-                () -> client.await(holder.progress(), Results.PATIENCE), progress -> progress.ran() >= made, STALL);
+        AtomicLong told = new AtomicLong(made);
+        Supplier<Long> count = () -> {
+            long waiting = cluster.censuses().stream()
+                    .mapToLong(Census::continuations)
+                    .findFirst()
+                    .orElse(told.get());
+            if (told.get() - waiting >= Math.max(made / 10, LEAST_BETWEEN_REPORTS)) {
+                told.set(waiting);
+                progress.accept(waiting + " continuations are still waiting");
+            }
+            return waiting;
+        };
+        Results.poll(count, waiting -> waiting == 0, STALL);
         client.await(resolved, Results.PATIENCE);
-        return end;
+        return client.await(holder.progress(), Results.PATIENCE);
     }
 
     private static double secondsSince(long nanos) {
