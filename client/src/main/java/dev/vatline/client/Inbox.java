@@ -53,7 +53,12 @@ final class Inbox {
         } else if (event instanceof Event.Deliver deliver) {
             List<Held> inside = acquire(deliver.message().references());
             settleFollowing(surplus);
-            deliveries.accept(deliver, exports.named(deliver.object()), inside);
+            Export export = exports.named(deliver.object());
+            deliveries.accept(deliver, export, inside);
+            if (export == null) {
+                // No program will see these, and someone may be waiting for a resolver among them to be dropped.
+                surplus.addAll(inside);
+            }
         }
         if (!surplus.isEmpty()) {
             holdings.giveBack(surplus);

@@ -170,7 +170,7 @@ public final class SimulatedNode {
 
     /** Whether it is up, and each of its replicas can be relied on for all that it ever acknowledged. */
     public boolean hasCaughtUp() {
-        return !replicas().isEmpty() && troubles().findAny().isEmpty();
+        return !replicas().isEmpty() && troubles().findAny().isEmpty() && !disk.hidesDamage();
     }
 
     @Override

@@ -95,7 +95,11 @@ public final class Actor {
         Result result = switch (letter.purpose()) {
             case START -> start();
             case CALL -> play(true);
-            case WAKE -> play(false);
+            case ERRAND -> {
+moves.tell(letter.refs().getFirst(), Purpose.CALL, List.of());
+yield Moves.NOTHING;
+}
+case WAKE -> play(false);
             case PAY -> memory.sturdy ? credit() : DECLINED;
             case SETTLE -> settle();
             case ROOM, CUT -> resume();
@@ -129,7 +133,8 @@ public final class Actor {
 
     private Result tick() {
         moves.spendAll();
-        return nextTick(letter.amount() - 1);
+moves.sendErrands();
+return nextTick(letter.amount() - 1);
     }
 
     private Result nextTick(long ticksLeft) {

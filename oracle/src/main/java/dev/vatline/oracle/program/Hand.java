@@ -91,7 +91,7 @@ final class Hand {
         return Stream.generate(this::pick).limit(count).toList();
     }
 
-    private Ref hottest(Ref otherwise) {
+    Ref hottest(Ref otherwise) {
         return memory.refs.stream()
                 .filter(ref -> ref.isPromise() && !(voice.outcome(ref) instanceof Result.Failure))
                 .min(Comparator.comparingInt(ref -> ref.name().hashCode() * 0x9E3779B9))

@@ -14,7 +14,8 @@ record Letter(Purpose purpose, String id, int fuel, long amount, List<Ref> refs,
     enum Purpose {
         START,
         CALL,
-        PAY,
+ERRAND,
+PAY,
         THROW,
         TICK,
         WAKE,
@@ -24,7 +25,7 @@ record Letter(Purpose purpose, String id, int fuel, long amount, List<Ref> refs,
         CLOSE;
 
         boolean isCall() {
-            return this == START || this == CALL || this == PAY || this == THROW;
+            return this == START || this == CALL || this == ERRAND || this == PAY || this == THROW;
         }
     }
 

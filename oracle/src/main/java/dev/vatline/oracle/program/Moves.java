@@ -97,6 +97,21 @@ final class Moves {
         }
     }
 
+    void sendErrands() {
+        for (Ref anchor : memory.anchors) {
+            if (hand.chance(Habit.ERRANDS, 70)) {
+                tell(anchor, Purpose.ERRAND, List.of(hand.hottest(anchor)));
+            }
+        }
+    }
+
+    /** Sends a message whose turn has no fuel. */
+    void tell(Ref target, Purpose purpose, List<Ref> refs) {
+        Letter letter = new Letter(purpose, id("m"), 0, refs);
+        voice.tell(target, letter.write());
+        noteSent(letter, target, null);
+    }
+
     private void chain() {
         Ref target = hand.pick();
         for (int hops = hand.dice.nextInt(2, 6); hops > 0; hops--) {

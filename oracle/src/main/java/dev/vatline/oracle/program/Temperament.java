@@ -33,8 +33,10 @@ public record Temperament(long seed, int ticks, int paceMillis, int heatPercent,
         JOINS_AND_TIMERS,
         FAILURES,
         PAYMENTS,
-        BACKPRESSURE
-    }
+        BACKPRESSURE,
+/** Every vat keeps giving the favourite promise to objects that call it once and keep nothing. */
+ERRANDS
+}
 
     public static Temperament of(long seed) {
         SplittableRandom random = new SplittableRandom(seed);

@@ -10,6 +10,11 @@ sealed interface Inode permits SimulatedFile, SimulatedFolder, SimulatedRows {
     /** Damages something, and returns false if there was nothing to damage. */
     boolean corrupt(RandomGenerator random);
 
+    /** Whether it has damage that shows only when that very part is read. */
+    default boolean hidesDamage() {
+        return false;
+    }
+
     /** What a program would read now, with all of it synced. */
     Inode copy();
 

@@ -76,7 +76,12 @@ public final class SimulatedDisk {
         root = new SimulatedFolder();
     }
 
-    /** Damages one file or checkpoint, and returns false if the disk holds nothing. */
+    /** Whether a checkpoint has damage that no read has met yet. */
+public boolean hidesDamage() {
+return root.hidesDamage();
+}
+
+/** Damages one file or checkpoint, and returns false if the disk holds nothing. */
     public boolean corrupt() {
         return root.corrupt(random);
     }

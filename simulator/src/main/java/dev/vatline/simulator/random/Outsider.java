@@ -97,7 +97,11 @@ final class Outsider extends ApiVoice {
         return !isDying && troupe.isWaiting();
     }
 
-    void close() {
+    void awaitSession() {
+process.client().kernel();
+}
+
+void close() {
         process.client().close();
     }
 
