@@ -2,33 +2,16 @@ package dev.vatline.kernel;
 
 import static dev.vatline.kernel.rig.Wording.errorOf;
 import static dev.vatline.kernel.rig.Wording.numbered;
-import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.kernel.bytes.MalformedException;
 import dev.vatline.kernel.rig.Caller;
-import dev.vatline.kernel.rig.Line;
-import dev.vatline.kernel.rig.MemoryRows;
-import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.session.FromClient;
-import dev.vatline.kernel.session.ToClient;
 import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Unobserved;
-import dev.vatline.kernel.turn.Value;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -87,7 +70,8 @@ class RareOrdersTest {
         client.tell(bob, "nest");
         script.settle();
         assertThat(script.seen).containsExactly("inside");
-        assertThat(script.rig.total(census -> census.promiseEntries() + census.settledPromises())).isZero();
+        Census census = script.kernel(1).census();
+        assertThat(census.promiseEntries() + census.settledPromises()).isZero();
     }
 
     @Test
@@ -97,7 +81,9 @@ class RareOrdersTest {
             play.act(new Act.Save(play.self(), value("", made.resolver())));
             play.returns(made.promise());
         });
-        script.on("finish", play -> play.act(new Act.Resolve(play.delivery.state().references()[0], Outcome.Data.NOTHING)));
+        script.on(
+                "finish",
+                play -> play.act(new Act.Resolve(play.delivery.state().references()[0], Outcome.Data.NOTHING)));
         long result = client.call(cy, value("defer"));
         script.settle();
         numbered("ignore", 100).forEach(text -> client.tell(bob, text, result));
@@ -106,12 +92,15 @@ class RareOrdersTest {
         long before = script.rig.network.bytes();
         client.tell(cy, "finish");
         script.settle();
-        assertThat(script.rig.network.bytes() - before).as("no answers for holders that have gone").isLessThan(200);
+        assertThat(script.rig.network.bytes() - before)
+                .as("no answers for holders that have gone")
+                .isLessThan(200);
     }
 
     @Test
     void aClientsPromiseThatItResolvesAtOnceIsOneReferenceWithItsValue() {
-        Act.MakePromise made = new Act.MakePromise(client.line.fresh(Names.Kind.PROMISE), client.line.fresh(Names.Kind.RESOLVER));
+        Act.MakePromise made =
+                new Act.MakePromise(client.line.fresh(Names.Kind.PROMISE), client.line.fresh(Names.Kind.RESOLVER));
         client.send(made, new Act.Keep(made.promise()), new Act.Resolve(made.resolver(), new Outcome.Reference(cy)));
         List<String> calls = numbered("m", 4);
         IntStream.range(0, 4).forEach(i -> client.tell(i % 2 == 0 ? made.promise() : cy, calls.get(i)));
@@ -121,6 +110,7 @@ class RareOrdersTest {
 
     @Test
     void aResolverCannotBeCalled() {
-        assertThat(errorOf(client.ask(client.makePromise().resolver(), "hello"))).isEqualTo("NotCallable");
+        assertThat(errorOf(client.ask(client.makePromise().resolver(), "hello")))
+                .isEqualTo("NotCallable");
     }
 }

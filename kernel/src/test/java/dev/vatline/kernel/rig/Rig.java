@@ -71,12 +71,12 @@ public final class Rig {
         calm = true;
         clock.stopWall(true);
         long commits;
+        boolean wasStill;
         do {
             commits = commits();
+            wasStill = machines.stream().allMatch(Machine::isUp) && total(Census::unacknowledgedFrames) == 0;
             clock.runFor(700);
-        } while (commits != commits()
-                || !machines.stream().allMatch(Machine::isUp)
-                || total(Census::unacknowledgedFrames) > 0);
+        } while (!wasStill || commits != commits() || total(Census::unacknowledgedFrames) > 0);
         clock.stopWall(false);
         calm = wasCalm;
     }

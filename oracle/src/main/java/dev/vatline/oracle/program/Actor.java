@@ -96,10 +96,10 @@ public final class Actor {
             case START -> start();
             case CALL -> play(true);
             case ERRAND -> {
-moves.tell(letter.refs().getFirst(), Purpose.CALL, List.of());
-yield Moves.NOTHING;
-}
-case WAKE -> play(false);
+                moves.tell(letter.refs().getFirst(), Purpose.CALL, List.of());
+                yield Moves.NOTHING;
+            }
+            case WAKE -> play(false);
             case PAY -> memory.sturdy ? credit() : DECLINED;
             case SETTLE -> settle();
             case ROOM, CUT -> resume();
@@ -133,8 +133,8 @@ case WAKE -> play(false);
 
     private Result tick() {
         moves.spendAll();
-moves.sendErrands();
-return nextTick(letter.amount() - 1);
+        moves.sendErrands();
+        return nextTick(letter.amount() - 1);
     }
 
     private Result nextTick(long ticksLeft) {

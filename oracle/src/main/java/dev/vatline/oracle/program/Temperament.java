@@ -34,9 +34,9 @@ public record Temperament(long seed, int ticks, int paceMillis, int heatPercent,
         FAILURES,
         PAYMENTS,
         BACKPRESSURE,
-/** Every vat keeps giving the favourite promise to objects that call it once and keep nothing. */
-ERRANDS
-}
+        /** Every vat keeps giving the favourite promise to objects that call it once and keep nothing. */
+        ERRANDS
+    }
 
     public static Temperament of(long seed) {
         SplittableRandom random = new SplittableRandom(seed);

@@ -77,11 +77,11 @@ public final class SimulatedDisk {
     }
 
     /** Whether a checkpoint has damage that no read has met yet. */
-public boolean hidesDamage() {
-return root.hidesDamage();
-}
+    public boolean hidesDamage() {
+        return root.hidesDamage();
+    }
 
-/** Damages one file or checkpoint, and returns false if the disk holds nothing. */
+    /** Damages one file or checkpoint, and returns false if the disk holds nothing. */
     public boolean corrupt() {
         return root.corrupt(random);
     }

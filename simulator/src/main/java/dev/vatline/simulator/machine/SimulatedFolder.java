@@ -52,12 +52,12 @@ final class SimulatedFolder implements Inode {
     }
 
     @Override
-public boolean hidesDamage() {
-return visible.values().stream().anyMatch(Inode::hidesDamage);
-}
+    public boolean hidesDamage() {
+        return visible.values().stream().anyMatch(Inode::hidesDamage);
+    }
 
-@Override
-public SimulatedFolder copy() {
+    @Override
+    public SimulatedFolder copy() {
         SimulatedFolder copy = new SimulatedFolder();
         visible.forEach((name, inode) -> copy.visible.put(name, inode.copy()));
         copy.stored.putAll(copy.visible);

@@ -74,12 +74,12 @@ final class SimulatedRows implements Inode {
     public void losePower(RandomGenerator random) {}
 
     @Override
-public boolean hidesDamage() {
-return rows.values().stream().anyMatch(value -> Arrays.equals(value, DAMAGED));
-}
+    public boolean hidesDamage() {
+        return rows.values().stream().anyMatch(value -> Arrays.equals(value, DAMAGED));
+    }
 
-@Override
-public boolean corrupt(RandomGenerator random) {
+    @Override
+    public boolean corrupt(RandomGenerator random) {
         if (rows.isEmpty()) {
             return false;
         }

@@ -98,10 +98,10 @@ final class Outsider extends ApiVoice {
     }
 
     void awaitSession() {
-process.client().kernel();
-}
+        process.client().kernel();
+    }
 
-void close() {
+    void close() {
         process.client().close();
     }
 

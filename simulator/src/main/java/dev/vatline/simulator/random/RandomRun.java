@@ -96,8 +96,8 @@ public final class RandomRun {
         faults = schedule.count();
         world.heal();
         world.await(takeover);
-world.run(Duration.ofMillis(1));
-outsiders.forEach(Outsider::awaitSession);
+        world.run(Duration.ofMillis(1));
+        outsiders.forEach(Outsider::awaitSession);
 
         comeToRest(world);
         history = recorder.history(world.kernelIds().stream().map(world::rows).toList());
