@@ -74,7 +74,15 @@ record ClusterFiles(Path folder) {
     }
 
     void found(ClusterPlan plan, Map<Address, Party> nodes) throws IOException {
+        Path unfinished = folder.resolve("unfinished");
+        if (Files.exists(unfinished)) {
+            Folders.delete(folder);
+        }
         PrivateFiles.createFolder(folder);
+        if (Folders.walk(folder).size() > 1) {
+            throw new IllegalStateException(folder + " is not empty, and holds no cluster");
+        }
+        Files.createFile(unfinished);
         Instant now = Instant.now();
         Authority authority = Authority.create(folder, now);
         for (Party node : nodes.values()) {
@@ -82,7 +90,8 @@ record ClusterFiles(Path folder) {
         }
         PrivateFiles.create(tokenFile(), Tokens.generate(new SecureRandom()) + "\n");
         configure(plan, nodes);
-        Files.writeString(folder.resolve("shape"), FORMAT + plan.shapeLine() + "\n");
+        Files.writeString(unfinished, FORMAT + plan.shapeLine() + "\n");
+        Files.move(unfinished, folder.resolve("shape"));
     }
 
     /** Writes all that may differ from one start of the cluster to the next. */

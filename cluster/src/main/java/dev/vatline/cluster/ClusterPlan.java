@@ -1,12 +1,16 @@
 package dev.vatline.cluster;
 
+import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.Party;
 import dev.vatline.platform.inject.Rule;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -191,6 +195,15 @@ public final class ClusterPlan {
                 .replicas(Integer.parseInt(words[2]))
                 .spread(Boolean.parseBoolean(words[3]))
                 .kernelsPerNode(Integer.parseInt(words[4]));
+    }
+
+    /** Checks the plan, and gives each node a free port. */
+    Map<Address, Party> place() {
+        check();
+        Iterator<Address> addresses = Ports.free(nodes).iterator();
+        Map<Address, Party> places = new LinkedHashMap<>();
+        members().forEach(member -> places.put(addresses.next(), member));
+        return places;
     }
 
     /** The nodes' names and regions, in order. */

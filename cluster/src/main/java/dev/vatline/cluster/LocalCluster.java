@@ -4,17 +4,14 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.Health;
 import dev.vatline.platform.Address;
-import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.ConditionsFile;
 import dev.vatline.platform.inject.Party;
 import dev.vatline.platform.inject.Rule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +57,7 @@ public final class LocalCluster implements AutoCloseable {
      * does the end of this process. Even if this process is killed, no node outlives it.
      */
     public static LocalCluster start(ClusterPlan plan) {
-        Map<Address, Party> places = place(plan);
+        Map<Address, Party> places = plan.place();
         var files = new ClusterFiles(RunFolders.create());
         LocalCluster cluster = found(files, plan, places, true);
         try {
@@ -80,7 +77,7 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster prepare(ClusterPlan plan, Path folder) {
         var files = new ClusterFiles(folder);
         if (!files.exist()) {
-            return found(files, plan, place(plan), false);
+            return found(files, plan, plan.place(), false);
         }
         if (!files.shape().describe().equals(plan.describe())) {
             throw new IllegalStateException(
@@ -298,26 +295,9 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private static Map<Address, Party> place(ClusterPlan plan) {
-        plan.check();
-        List<Party> members = plan.members();
-        List<Address> addresses = Ports.free(members.size());
-        Map<Address, Party> places = new LinkedHashMap<>();
-        for (int index = 0; index < members.size(); index++) {
-            places.put(addresses.get(index), members.get(index));
-        }
-        return places;
-    }
-
     private static LocalCluster found(
             ClusterFiles files, ClusterPlan plan, Map<Address, Party> places, boolean temporary) {
         try {
-            PrivateFiles.createFolder(files.folder());
-            try (Stream<Path> present = Files.list(files.folder())) {
-                if (present.findAny().isPresent()) {
-                    throw new IllegalStateException(files.folder() + " is not empty, and holds no complete cluster");
-                }
-            }
             files.found(plan, places);
             return new LocalCluster(files, temporary);
         } catch (IOException failure) {
