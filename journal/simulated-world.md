@@ -52,7 +52,7 @@ Runs of 45 simulated seconds, with syncs of up to 40 ms and a random subset of t
 from inside MicroRaft. The first guess, a false acknowledgment, was wrong. MicroRaft keeps a tenth of its snapshot interval before
 each snapshot, and when it was restored less than that before one, it claims entries that it never had. Only runs that pass a
 thousand commits could reach it. An interval of 16 makes the tenth one entry, which it always has. `RestartPointTest` fails
-without that, and 1,814 further storms passed.
+without that, and 9,571 further storms passed. `LongStormTest` is a run of this kind.
 
 ## Can the scenarios fail?
 
@@ -78,8 +78,8 @@ the commits or a refusal.
 
 | Target | Runs | Seconds |
 |---|---|---|
-| Frames from other kernels | 4.4 million | 853 |
-| Packets from a client | 4.7 million | 853 |
+| Frames from other kernels | 5.6 million | 1,054 |
+| Packets from a client | 5.7 million | 1,054 |
 | Values | 4.4 million | 151 |
 | Envelopes between nodes, clients and operators | 39.9 million | 401 |
 | Raft packets, entries and batches | 64.8 million | 401 |
@@ -96,4 +96,4 @@ Rings of vats that flood each other's promises, under every fault and with tiny 
 |---|---|---|
 | One vat sends 62 MiB, just under the soft limit, over a link that a bystander shares | The bystander's call took 630 ms in place of 80: a link is first in, first out | Within 50 ms of it. A connection that crowds its link is slowed |
 | A vat creates vats in a region that is cut off | Never slowed: 31 MB waited under a link cap of 1 MiB, because its own kernel's host took each request | Slowed and cut like any other flood |
-| A hundred vats send 2 MiB each over one link | The bystander's call took 470 ms, because each is allowed its share | Not solved. It needs a queue for each connection ahead of the link's numbering |
+| A hundred vats send 2 MiB each over one link | The bystander's call took 470 ms, because each is allowed its share | 150 ms, now that the share shrinks as the link fills. Getting within 50 ms needs a queue for each connection ahead of the link's numbering |
