@@ -93,7 +93,9 @@ public final class SimCommand implements Callable<Integer> {
 
     private void showProgress(Tally tally) {
         if (tally.runs() % 1000 == 0 && tally.runs() < runs) {
-            spec.commandLine().getErr().println(tally);
+            spec.commandLine()
+                    .getErr()
+                    .println(tally + (tally.failures() == 0 ? "" : ", in seeds " + tally.failedSeeds()));
         }
     }
 

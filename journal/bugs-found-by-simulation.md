@@ -1,0 +1,36 @@
+# Bugs found by simulation
+
+A seed reproduces a run only on the build that it was found on, so each of these is now also covered by the seeds in the
+tests or by a test of its own.
+
+## By random programs
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| Kernel spins | One step never returned. Seed 761 on bare kernels | A promise was resolved to data that led back to it, so its place watched itself. That watch waited for a later step, while newer watches were answered at once, and each answer started another | New watches queue behind those that are waiting |
+| Cycles leak | A place was left at rest, in 189 of 3,000 seeds | A place that is resolved to a promise sends a probe to find a cycle, unless it has a watch to send on. That watch could be cancelled before it left | Cancelling a resolved place's last watch sends the probe |
+| A client's calls swap | A call on a settled result was overtaken by the next call on its value. Seed 134 on whole clusters | To pass a result that has retired, the client makes a new promise and resolves it in one request. The client took promise and value for one reference at once, and the kernel only when its inbox got that far | The kernel settles such a promise within the request |
+| Late resolution | A client got a call through a promise before it heard of the promise, in 8 of 4,000 seeds. This never left the working copy | The fix above queued the news behind mail that was already in the inbox | That news goes first |
+| A promise never breaks | A vat waited for ever, in 9 of 20,000 seeds | A call to an object of a dead client was refused by its successor, which kept the call's references until a garbage collection. One was a resolver | The successor releases them at once |
+
+Writing the model of a client takeover also showed that the successor answered such calls with "did not run", though its
+predecessor may have run them. It now says that the outcome is unknown.
+
+## By scenarios, fault storms and floods
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| Directory | Every create and lookup threw | A promise of a promise was cast to the wrong type | A plain reference is its own promise |
+| No leader | Kernels stayed without one after healing, in 10 of 39 runs | A node adopted a connection that had already closed | It no longer does |
+| Driver spins | No simulated time passed | With a full batch, the driver asked for more work while it waited to gather | It no longer does |
+| Client hangs | A live connection heard nothing more | A delayed attach from an abandoned connection silently displaced it | A displaced connection is told |
+| Bystander delayed | A 62 MiB flood took another vat's call from 80 to 630 ms | A link is one queue, and the flood was under the soft limit | Large senders wait at their source while a link is crowded ([overload](overload.md)) |
+| Unbounded flood | 31 MB of rows under a link cap of 1 MiB | Calls that went through the directory were never slowed or cut | They now are |
+| Leader throws | In 1 of 2,794 long storms | MicroRaft, restored just before one of its own snapshots, moved the head of its log back over empty slots | It keeps a single entry ([raft](raft.md)) |
+
+## A limit that it showed
+
+Damage to a checkpoint is noticed only when that block is read, by a kernel or by the slow scrub that follows each start. In 1 of 20,000 seeds a node came back with such damage
+and looked sound, a second node lost its disk, and only then did the first find out. With two of three disks gone the
+kernel rightly stopped and asked for an operator. The fault schedule promises to harm one disk at a time, so it now counts
+hidden damage as harm.

@@ -1,0 +1,71 @@
+# The oracle and its programs
+
+## The problem
+
+A checker that knows the protocol shares its mistakes. This one must know only what programs did and saw, must work on
+logs from separate machines with no common clock, and must not count a turn that ran and was then lost in a crash.
+
+## A past is one number
+
+The direct way to check E-order gives each reference that a vat holds a set of messages that its next send must follow,
+and copies the set at every fork. That is quadratic, which a chaos run of millions of calls cannot afford. But the
+check runs after the fact, and all the messages of one past lead to one object. So the set can be replaced by its member
+that was delivered last, and a union by a maximum. A message that was never delivered ranks above all others, which also
+catches a gap before a vat ends. Ranks are only compared within one object's log, and the vats' logs are first sorted
+causally, so no clock is needed.
+
+## Only committed turns
+
+| Option | Verdict |
+|---|---|
+| Take the last run of each message | Hides duplicates, and a deposed leader can run a turn after its successor has |
+| Each turn sends its events to a journal vat | Adds a call to every turn, and relies on the order that is being checked |
+| Each object keeps its events in its own rows | Right for real processes, but objects are collected in mid-run |
+| Each turn writes its number to a spare key space of the kernel's rows | Chosen. It commits or vanishes with the turn, and adds no frame |
+
+The same wrapper around the rows saves a running digest, which every new leader checks. That compares recovered state
+with live state at each failover, through the real log, checkpoints and snapshots.
+
+A turn that throws can record nothing, so its sender notes that it will throw. Its place in the order is not checked.
+
+## Programs that end, and do not deadlock themselves
+
+Empty tables at the end are only a fair demand if the programs leave no garbage that the system never promised to
+collect. Three rules give that. An object that keeps references has a timer that clears them, and one without a timer
+holds only older objects. A resolver with one holder travels only to objects, because in a call on a promise it can end
+up in its own promise's queue. A promise of room is only waited for, because calls behind it keep its connection full.
+
+Our first programs used resolvers more slowly than they made them. A long run had 6,121 open promises after 6,333 turns,
+which we first took for a leak. It also meant that few promises resolved while the programs were busy. A program now uses
+a resolver with a chance that grows with the number it holds. Mutation testing then showed that handlers too seldom got
+the same promise twice and kept neither copy, which gave the programs their errands. The first seed that notices a
+missing splice went from 25 to 0.
+
+## Time
+
+Each call gets a due time from its path: to the home of its target, onward when each promise resolves, and straight to
+the object if the sender had been told. A later arrival is excused if it is in the same millisecond as the object's
+previous delivery, or falls in the one slower case. The first excuse does not check that the earlier call is a true
+predecessor; it relies on a hidden round trip seldom ending in that very millisecond.
+
+The first version allowed the slower case to anyone who held a promise that had been called. Its own unit test showed
+that this excused a plain extra hop. Now it needs a second copy of the promise, or a holder on the object's machine. The
+tests demand that each excuse covers under 5% of calls, and that a kernel whose splices always wait for the close is
+caught, which happens at seed 4. We had expected the new kernel to fail this check somewhere. It never has.
+
+## Two levels
+
+The programs are written once, against a narrow interface. On bare kernels they were ready when the kernel was, and
+found its two cycle bugs within minutes. The bare kernels could not find the bug between the client library and the
+kernel, because their scripted client does not take the library's shortcuts. The whole cluster showed it in its first 200
+seeds.
+
+## What went wrong in the checks themselves
+
+- A kernel that loops inside one step never returns to the simulated clock, so no simulated limit notices. The survey
+  tool now has a watchdog on the real clock, and the tests have a timeout.
+- The commit-before-send ablation first failed every seed for the wrong reason: its programs were loaded from the
+  wrong class loader. Each ablation therefore names the rule that must break. With that put right, 12 of 100 seeds
+  notice it.
+- The simulated client has no garbage collector, so a resolver that its program dropped was never released, and its
+  promise never broke. The run now releases those when the world is quiet.
