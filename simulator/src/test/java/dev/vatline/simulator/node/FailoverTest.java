@@ -55,7 +55,6 @@ class FailoverTest {
             traffic.finish();
 
             Duration worst = traffic.takeWorst();
-            System.out.println("MEASURE " + loss + " " + worst.minus(FLOOR).toMillis());
             assertThat(worst).as("seed %d", seed).isLessThan(FLOOR.plusSeconds(2));
             world.assertTablesEmpty();
         }
@@ -90,7 +89,6 @@ class FailoverTest {
         traffic.finish();
 
         Duration worst = traffic.takeWorst();
-        System.out.println("MEASURE rolling " + worst.toMillis());
         assertThat(worst).isLessThan(Duration.ofSeconds(1));
     }
 
@@ -124,7 +122,6 @@ class FailoverTest {
         long mendedNanos = world.nowNanos();
         traffic.finish();
 
-        System.out.println("MEASURE mended " + (world.nowNanos() - mendedNanos) / 1_000_000);
         assertThat(Duration.ofNanos(world.nowNanos() - mendedNanos)).isLessThan(Duration.ofSeconds(3));
         assertThat(new Operator(world, "east").awaitHealthy().version()).isEqualTo(1);
     }

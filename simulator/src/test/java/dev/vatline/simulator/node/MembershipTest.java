@@ -186,7 +186,6 @@ class MembershipTest {
     private void finishWithin(Duration limit) {
         traffic.finish();
         Duration worst = traffic.takeWorst();
-        System.out.println("MEASURE membership " + worst.toMillis());
         assertThat(worst).isLessThan(limit);
     }
 }

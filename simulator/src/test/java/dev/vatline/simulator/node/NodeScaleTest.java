@@ -18,7 +18,6 @@ class NodeScaleTest {
     void anIdleNodeDoesNoMoreInALargerCluster() {
         Idle small = idle(12);
         Idle large = idle(LARGE_REGION);
-        System.out.println("MEASURE " + small + " " + large);
 
         assertThat(large.medianPackets).isLessThanOrEqualTo(small.medianPackets * 11 / 10);
         assertThat(large.medianConnections).isLessThanOrEqualTo(small.medianConnections + 1);
