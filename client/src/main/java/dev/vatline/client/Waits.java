@@ -40,7 +40,8 @@ final class Waits {
         });
         block(either);
         if (!promise.isSettled()) {
-            throw Outcomes.toFailure(Failures.unknown("Timeout", "no answer after " + timeout.toMillis() + " ms"));
+            throw Outcomes.toFailure(
+                    Failures.unknown("Timeout", "no answer after " + timeout.toMillis() + " ms for " + promise));
         }
         return promise.get();
     }

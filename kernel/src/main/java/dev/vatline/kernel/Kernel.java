@@ -1,5 +1,8 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.examine.Breakage;
+import dev.vatline.kernel.examine.Page;
+import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.turn.Programs;
@@ -68,4 +71,10 @@ public interface Kernel {
 
     /** Forgets a failure. Returns false if there is none. */
     boolean dismiss(long failure);
+
+    /** Reads one page of the rows as they were last sealed. It changes nothing, and its work is bounded. */
+    Page examine(Query query);
+
+    /** Breaks a promise for all its holders alike. Returns false if the row that was named does not decide it. */
+    boolean breakPromise(Breakage order);
 }

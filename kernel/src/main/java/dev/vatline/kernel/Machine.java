@@ -1,5 +1,9 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.examine.Breakage;
+import dev.vatline.kernel.examine.Examination;
+import dev.vatline.kernel.examine.Page;
+import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.session.Principal;
@@ -184,6 +188,18 @@ final class Machine implements Kernel {
         boolean wasThere = hosting.failures.dismiss(failure);
         protocol.router.endStep();
         return wasThere;
+    }
+
+    @Override
+    public Page examine(Query query) {
+        return Examination.page(store, hosting.facts, query);
+    }
+
+    @Override
+    public boolean breakPromise(Breakage order) {
+        boolean isBroken = hosting.breaking.apply(order);
+        protocol.router.endStep();
+        return isBroken;
     }
 
     private void noteLazyChanges() {

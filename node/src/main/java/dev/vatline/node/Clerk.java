@@ -1,10 +1,13 @@
 package dev.vatline.node;
 
 import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.examine.Breakage;
+import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminReply.KernelFailures;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.admin.Reading;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Keeper;
@@ -36,6 +39,10 @@ final class Clerk {
                 change(kernel, k -> k.retry(failure), "there is no such failure, or it cannot be retried", reply);
             case AdminRequest.Dismiss(int kernel, long failure) ->
                 change(kernel, k -> k.dismiss(failure), "there is no such failure", reply);
+            case AdminRequest.Examine(int kernel, Query query) ->
+                withDriver(kernel, reply, driver -> Reading.start(driver, node.shardOf(kernel).loop, query, reply));
+            case AdminRequest.Break(int kernel, Breakage order) ->
+                change(kernel, k -> k.breakPromise(order), "it has settled or moved on since it was looked at", reply);
             case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
             case AdminRequest.Amend(Amendment amendment) -> amend(amendment, reply);
             case AdminRequest.ListTokens _ -> reply.accept(NOT_HERE);
@@ -56,14 +63,21 @@ final class Clerk {
     }
 
     private void change(int kernel, Predicate<Kernel> change, String otherwise, Consumer<AdminReply> reply) {
+        withDriver(
+                kernel,
+                reply,
+                driver -> driver.change(
+                        change,
+                        isDone -> reply.accept(isDone ? new AdminReply.Done() : new AdminReply.Refused(otherwise))));
+    }
+
+    private void withDriver(int kernel, Consumer<AdminReply> reply, Consumer<KernelDriver> action) {
         Shard shard = node.shardOf(kernel);
         shard.loop.execute(() -> {
             Host host = shard.hosts.get(kernel);
             KernelDriver driver = host == null ? null : host.driver();
             if (driver != null) {
-                driver.change(
-                        change,
-                        isDone -> reply.accept(isDone ? new AdminReply.Done() : new AdminReply.Refused(otherwise)));
+                action.accept(driver);
             } else {
                 reply.accept(NOT_HERE);
             }

@@ -2,6 +2,7 @@ package dev.vatline.kernel.link;
 
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
@@ -21,7 +22,7 @@ public final class Gate {
     private static final int FOR_SEAM = 1;
 
     /** How far the link from one kernel has got. */
-    private static final class Arrivals {
+    static final class Arrivals {
         long received;
         long parked;
 
@@ -41,8 +42,21 @@ public final class Gate {
     }
 
     /** A parked frame, and the position of the one that was parked before it for the same obstacle. */
-    private record Parked(Envelope envelope, long next) {}
+    record Parked(Envelope envelope, long next, Fact.Obstacle obstacle) {
+        void write(Encoder out) {
+            envelope.write(out.name(envelope.position()));
+            out.name(next).name(obstacle.subject()).flag(obstacle.isSeam()).number(obstacle.sinceMillis());
+        }
 
+        static Parked read(int kernel, Decoder in) {
+            return new Parked(
+                    Envelope.read(kernel, in.name(), in),
+                    in.name(),
+                    new Fact.Obstacle(in.name(), in.flag(), in.number()));
+        }
+    }
+
+    private final Store store;
     private final Agenda agenda;
     private final Seams seams;
     private final Table<Arrivals> arrivals;
@@ -50,17 +64,12 @@ public final class Gate {
     private final Table<Long> obstacles;
 
     public Gate(Store store, Agenda agenda, Seams seams) {
+        this.store = store;
         this.agenda = agenda;
         this.seams = seams;
         arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
         obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
-        parked = store.table(
-                Space.PARKED,
-                (it, out) -> {
-                    it.envelope.write(out.name(it.envelope.position()));
-                    out.name(it.next);
-                },
-                in -> new Parked(Envelope.read(store.kernel(), in.name(), in), in.name()));
+        parked = store.table(Space.PARKED, Parked::write, in -> Parked.read(store.kernel(), in));
     }
 
     /** Takes the next frame of a link. Returns whether it passes, and then it must be acted on at once. */
@@ -144,7 +153,13 @@ public final class Gate {
 
     private void park(Envelope envelope, Arrivals link, long obstacle, int kind) {
         Long next = obstacles.put(obstacle, kind, envelope.position());
-        parked.add(envelope.position(), 0, new Parked(envelope, next == null ? Position.NONE : next));
+        parked.add(
+                envelope.position(),
+                0,
+                new Parked(
+                        envelope,
+                        next == null ? Position.NONE : next,
+                        new Fact.Obstacle(obstacle, kind == FOR_SEAM, store.timeMillis())));
         link.parked++;
     }
 }

@@ -32,6 +32,7 @@ final class Link {
     private long rewoundAt = -1;
     private long transmitMillis = NEVER;
     private long resendMillis = NEVER;
+    private long owedSinceMillis = NEVER;
     private int timeouts;
     private boolean owesReply;
     private boolean asks;
@@ -47,6 +48,11 @@ final class Link {
 
     long dueMillis() {
         return Math.min(transmitMillis, resendMillis);
+    }
+
+    /** How long frames have waited with no acknowledgment of any. */
+    long stalledMillis(long nowMillis) {
+        return owedSinceMillis == NEVER ? 0 : nowMillis - owedSinceMillis;
     }
 
     /** Whether the link is moving, and one more batch could fill its window, so that later frames would queue. */
@@ -93,6 +99,7 @@ final class Link {
         inFlightBytes = Math.max(0, inFlightBytes - outbox.acknowledge(packet.received(), packet.passed()));
         transmitted = Math.max(transmitted, outbox.acknowledged());
         if (outbox.acknowledged() + outbox.passed() > before) {
+            owedSinceMillis = outbox.acknowledged() < outbox.sent() ? nowMillis : NEVER;
             timeouts = 0;
             resendMillis = outbox.passed() < transmitted ? nowMillis + settings.resendMillis() : NEVER;
             if (waitsForWindow) {
@@ -128,6 +135,9 @@ final class Link {
         }
         transmitMillis = NEVER;
         waitsForWindow = transmitted < outbox.sent();
+        if (owedSinceMillis == NEVER && outbox.acknowledged() < outbox.sent()) {
+            owedSinceMillis = nowMillis;
+        }
         if (resendMillis == NEVER && outbox.passed() < outbox.sent()) {
             resendMillis = nowMillis + (settings.resendMillis() << Math.min(timeouts, MAX_DOUBLINGS));
         }

@@ -200,6 +200,11 @@ public final class Links {
         return receiver == self ? 0 : link(receiver).outbox.backlogBytes();
     }
 
+    long stalledMillis(int peer) {
+        Link link = links.get(peer);
+        return link == null ? 0 : link.stalledMillis(nowMillis);
+    }
+
     public long unacknowledgedFrames() {
         return links.values().stream()
                 .mapToLong(link -> link.outbox.sent() - link.outbox.acknowledged())

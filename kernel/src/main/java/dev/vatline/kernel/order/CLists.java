@@ -27,6 +27,7 @@ public final class CLists {
     /** How many entries there are of each kind. */
     public record Sizes(long objects, long unresolved, long settled) {}
 
+    private final Store store;
     private final Handles handles;
     private final Table<Entry> entries;
     private final Table<Sizes> sizes;
@@ -35,6 +36,7 @@ public final class CLists {
     private long settled;
 
     public CLists(Store store, Handles handles) {
+        this.store = store;
         this.handles = handles;
         entries = store.table(Space.ENTRIES, Entry::write, Entry::read);
         sizes = store.table(
@@ -141,7 +143,9 @@ public final class CLists {
     Entry add(long holder, Handle handle) {
         objects += Names.isPromise(handle.name) ? 0 : 1;
         doubt(holder, handle.name);
-        return entries.add(holder, handle.name, new Entry(handle));
+        Entry entry = new Entry(handle);
+        entry.sinceMillis = store.timeMillis();
+        return entries.add(holder, handle.name, entry);
     }
 
     void markSettled(long holder, Entry entry, Outcome outcome) {

@@ -52,7 +52,7 @@ public final class Connections {
     private static final int REVIEW_MILLIS = 250;
     private static final int STEP_WAITERS = 64;
 
-    private static final class Connection {
+    static final class Connection {
         long undeliveredBytes;
         boolean isCut;
 

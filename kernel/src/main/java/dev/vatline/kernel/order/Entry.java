@@ -53,6 +53,7 @@ public final class Entry {
     Outcome.@Nullable Failure cut;
 
     long ticket = Names.NONE;
+    long sinceMillis;
     long calls;
     Follows follows = Follows.NOBODY;
 
@@ -110,7 +111,7 @@ public final class Entry {
                 .optional(cut, Outcome::write);
         if (Names.isPromise(handle.name)) {
             out.name(ticket).number(calls).choice(follows).flag(isShared).optional(outcome, Outcome::write);
-            out.names(via).number(lastDirectCall).flag(mayLoop);
+            out.names(via).number(lastDirectCall).flag(mayLoop).number(isUnresolved() ? sinceMillis : 0);
             waiters.write(out, Waiter::write);
         }
     }
@@ -132,6 +133,7 @@ public final class Entry {
             entry.via = in.names();
             entry.lastDirectCall = in.number();
             entry.mayLoop = in.flag();
+            entry.sinceMillis = in.number();
             entry.waiters = Roster.read(in, Waiter::read);
         }
         return entry;

@@ -65,7 +65,7 @@ public final class Forwarding {
         }
         for (int i = 0; i < STEP_FRAMES && (i == 0 || !store.isBatchFull()); i++) {
             if (!place.held.isEmpty()) {
-                forward(promise, place, places.held.pop(promise, place.held));
+                forward(promise, place, places.takeHeld(promise, place));
             } else if (!place.watchers.isEmpty()) {
                 forward(promise, place, Objects.requireNonNull(places.watchers.pop(place.watchers)));
             }
@@ -111,9 +111,9 @@ public final class Forwarding {
         if (place.isResolved() && place.held.isEmpty()) {
             forward(promise, place, frame);
         } else {
-            places.held.push(promise, place.held, frame);
+            places.hold(promise, place, frame);
             if (place.isResolved()) {
-                forward(promise, place, places.held.pop(promise, place.held));
+                forward(promise, place, places.takeHeld(promise, place));
             }
         }
         places.tend(promise, place);

@@ -21,6 +21,11 @@ final class Place {
     /** How many handles there are to it. */
     long count = 1;
 
+    /** What it waits for, as in {@link dev.vatline.kernel.examine.Fact.Home}. */
+    long cause;
+
+    long sinceMillis;
+    long heldBytes;
     Span held = new Span();
     Roster<Watcher> watchers = new Roster<>();
 
@@ -62,7 +67,10 @@ final class Place {
                 .optional(value, Outcome::write)
                 .names(via)
                 .flag(ran)
-                .flag(isScheduled);
+                .flag(isScheduled)
+                .name(cause)
+                .number(sinceMillis)
+                .number(heldBytes);
     }
 
     static Place read(Decoder in) {
@@ -75,6 +83,9 @@ final class Place {
         place.via = in.names();
         place.ran = in.flag();
         place.isScheduled = in.flag();
+        place.cause = in.name();
+        place.sinceMillis = in.number();
+        place.heldBytes = in.number();
         return place;
     }
 }

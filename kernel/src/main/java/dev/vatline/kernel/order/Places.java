@@ -1,6 +1,7 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Lineage;
@@ -15,13 +16,16 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The promises whose home is here: how they are made, resolved and retired. {@link Forwarding} moves what they hold. */
 public final class Places {
-    final Queues<Frame> held;
+
     final Rosters<Watcher> watchers;
 
+    private final Queues<Frame> held;
+    private final Store store;
     private final Agenda agenda;
     private final Handles handles;
     private final CLists clists;
@@ -30,6 +34,7 @@ public final class Places {
     private final Table<Place> places;
 
     public Places(Store store, Agenda agenda, Handles handles, CLists clists, Transit transit, Adoption adoption) {
+        this.store = store;
         this.agenda = agenda;
         this.handles = handles;
         this.clists = clists;
@@ -41,8 +46,37 @@ public final class Places {
     }
 
     /** Makes a place with a count of one. */
-    Place add(long promise, boolean isHidden, Lineage lineage) {
-        return places.editOrAdd(promise, 0, () -> new Place(isHidden, lineage));
+    Place add(long promise, boolean isHidden, Lineage lineage, long cause) {
+        Place place = places.editOrAdd(promise, 0, () -> new Place(isHidden, lineage));
+        place.cause = cause;
+        place.sinceMillis = store.timeMillis();
+        return place;
+    }
+
+    void hold(long promise, Place place, Frame frame) {
+        place.heldBytes += sizeBytes(frame);
+        held.push(promise, place.held, frame);
+    }
+
+    Frame takeHeld(long promise, Place place) {
+        Frame frame = held.pop(promise, place.held);
+        place.heldBytes -= sizeBytes(frame);
+        return frame;
+    }
+
+    /** Changes a call that waits in a place, if it is still there. */
+    public void replaceHeld(long promise, long index, UnaryOperator<Call> change) {
+        held.replace(promise, index, frame -> frame instanceof Call call ? change.apply(call) : frame);
+    }
+
+    /** Breaks an unresolved place that is not the result of a call, and returns whether it did. */
+    public boolean breakWith(long promise, Outcome.Failure failure) {
+        Place place = places.peek(promise, 0);
+        if (place == null || place.isResolved() || place.lineage.call() != Names.NONE) {
+            return false;
+        }
+        resolve(promise, Answer.of(failure), false);
+        return true;
     }
 
     @Nullable
@@ -133,5 +167,9 @@ public final class Places {
             place.isScheduled = true;
             agenda.add(Agenda.Kind.PLACE, promise);
         }
+    }
+
+    private static long sizeBytes(Frame frame) {
+        return frame instanceof Call call ? call.steps().sizeBytes() : 0;
     }
 }

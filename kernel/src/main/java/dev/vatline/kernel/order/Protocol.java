@@ -21,7 +21,7 @@ public final class Protocol {
     public final Shortening shortening;
     public final Adoption adoption;
     public final Retirement retirement;
-    final Places places;
+    public final Places places;
     public final Replies replies;
     public final Connections connections;
     public final Forwarding forwarding;

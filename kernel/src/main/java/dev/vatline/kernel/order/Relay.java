@@ -92,8 +92,12 @@ public final class Relay {
         } else if (onward.place() != Names.NONE) {
             places.resolve(
                     wanted.place(), new Resolution.Onward(onward.place(), draft.through.home, position), isTailCall);
-        } else if (wanted.place() != Names.NONE && watcher != null) {
-            places.watchers.add(Objects.requireNonNull(places.edit(wanted.place())).watchers, watcher);
+        } else if (wanted.place() != Names.NONE) {
+            Place place = Objects.requireNonNull(places.edit(wanted.place()));
+            place.cause = Names.NONE;
+            if (watcher != null) {
+                places.watchers.add(place.watchers, watcher);
+            }
         }
         return position;
     }

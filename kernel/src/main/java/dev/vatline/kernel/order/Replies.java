@@ -69,7 +69,7 @@ public final class Replies {
         }
     }
 
-    void fail(Reply reply, Outcome.Failure failure) {
+    public void fail(Reply reply, Outcome.Failure failure) {
         Reply wanted = stillWanted(reply);
         if (wanted.equals(Reply.NONE)) {
             unobserved.accept(failure);

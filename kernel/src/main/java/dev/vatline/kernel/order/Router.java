@@ -111,7 +111,7 @@ public final class Router {
     private void call(Call call) {
         transit.admit(call.steps());
         if (call.reply().place() != Names.NONE) {
-            places.add(call.reply().place(), call.reply().isHidden(), call.lineage());
+            places.add(call.reply().place(), call.reply().isHidden(), call.lineage(), call.target());
         }
         Place place = Names.isPromise(call.target()) ? places.edit(call.target()) : null;
         if (place != null) {

@@ -71,14 +71,14 @@ public final class Sending {
     }
 
     public void makePromise(long vat, long promise, long resolver) {
-        makePlace(vat, promise);
+        makePlace(vat, promise, resolver);
         exports.addResolver(resolver, promise);
         clists.use(vat, resolver);
     }
 
     /** Makes a promise that is resolved to something in the c-list. */
     public void makeAlias(long vat, long promise, long original) {
-        makePlace(vat, promise);
+        makePlace(vat, promise, original);
         places.resolve(promise, replies.resolution(vat, packing.follow(vat, new Outcome.Reference(original))), false);
     }
 
@@ -125,7 +125,7 @@ public final class Sending {
 
     /** Makes a promise that resolves when a reference's connection has room. */
     public void awaitRoom(Actor actor, long reference, long promise) {
-        makePlace(actor.vat(), promise);
+        makePlace(actor.vat(), promise, actor.vat());
         connections.awaitRoom(actor.vat(), actor.connection(homeOf(actor.vat(), reference)), promise);
     }
 
@@ -194,8 +194,8 @@ public final class Sending {
         return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge);
     }
 
-    private void makePlace(long vat, long promise) {
-        places.watchers.add(places.add(promise, false, Lineage.NONE).watchers, Watcher.of(self, vat, promise));
+    private void makePlace(long vat, long promise, long cause) {
+        places.watchers.add(places.add(promise, false, Lineage.NONE, cause).watchers, Watcher.of(self, vat, promise));
         addResult(vat, new Handle(promise, self, Fence.NONE, 1));
     }
 

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.store;
 
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /** First-in first-out queues of any length. Each item is a row, so a long queue is on disk and not in memory. */
 public final class Queues<V> {
@@ -17,6 +18,11 @@ public final class Queues<V> {
     /** The item at an index from the span's head up to its tail. */
     public V get(long owner, long index) {
         return Objects.requireNonNull(items.peek(owner, index));
+    }
+
+    /** Replaces the item at an index, if it is still there. */
+    public void replace(long owner, long index, UnaryOperator<V> change) {
+        items.replace(owner, index, change);
     }
 
     public V pop(long owner, Span span) {

@@ -22,6 +22,15 @@ public final class Roster<V> {
         return first == null && id == Names.NONE;
     }
 
+    public @Nullable V first() {
+        return first;
+    }
+
+    /** The major key of the other members' rows, or {@link Names#NONE}. */
+    public long id() {
+        return id;
+    }
+
     public void write(Encoder out, BiConsumer<V, Encoder> writer) {
         out.optional(first, writer).flag(id != Names.NONE);
         if (id != Names.NONE) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,14 @@ public final class Table<V> {
         slot.value = value;
         markDirty(slot);
         return old;
+    }
+
+    /** Replaces a row, if it is there. */
+    public void replace(long major, long minor, UnaryOperator<V> change) {
+        V value = peek(major, minor);
+        if (value != null) {
+            put(major, minor, change.apply(value));
+        }
     }
 
     public @Nullable V remove(long major, long minor) {

@@ -34,6 +34,10 @@ public final class Errors {
         return unknown("ResolverDropped", "the promise's resolver was let go without being used");
     }
 
+    public static Outcome.Failure brokenByOperator(String reason) {
+        return unknown("BrokenByOperator", reason);
+    }
+
     public static Outcome.Failure pathTooLong() {
         return unknown("PathTooLong", "the promise resolves through more than " + Limits.PATH_PROMISES + " others");
     }

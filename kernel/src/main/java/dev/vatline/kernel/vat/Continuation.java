@@ -26,6 +26,8 @@ final class Continuation {
     /** How many more of its promises must settle. */
     long missing;
 
+    long sinceMillis;
+
     /** The connection whose cut it waits for, or {@link #NO_CONNECTION}. */
     int connection = NO_CONNECTION;
 
@@ -42,7 +44,11 @@ final class Continuation {
     void write(Encoder out) {
         message.write(out.name(object));
         out.names(promises).number(deadlineMillis == Act.Await.NEVER ? 0 : deadlineMillis + 1);
-        out.optional(trace, Trace::write).flag(isCall).number(missing).number(connection - NO_CONNECTION);
+        out.optional(trace, Trace::write)
+                .flag(isCall)
+                .number(missing)
+                .number(connection - NO_CONNECTION)
+                .number(sinceMillis);
     }
 
     static Continuation read(Decoder in) {
@@ -50,6 +56,7 @@ final class Continuation {
                 in.name(), Value.read(in), in.names(), readDeadline(in), in.optional(Trace::read), in.flag());
         continuation.missing = in.number();
         continuation.connection = in.count() + NO_CONNECTION;
+        continuation.sinceMillis = in.number();
         return continuation;
     }
 

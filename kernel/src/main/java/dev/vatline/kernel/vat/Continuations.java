@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Saved messages: continuations, joins, races and timers. Each keeps its object and its references alive. */
 final class Continuations {
+    private final Store store;
     private final Vats vats;
     private final Alarms alarms;
     private final CLists clists;
@@ -33,6 +34,7 @@ final class Continuations {
     private final Rosters<Entry.Waiter> waiters;
 
     Continuations(Store store, Vats vats, Alarms alarms, Protocol protocol) {
+        this.store = store;
         this.vats = vats;
         this.alarms = alarms;
         this.clists = protocol.clists;
@@ -82,6 +84,7 @@ final class Continuations {
 
     /** Saves a message. Unless it has a deadline or waits for promises, only a notice will make it run. */
     void keep(long vat, long id, Continuation continuation) {
+        continuation.sinceMillis = store.timeMillis();
         continuations.add(vat, id, continuation);
         exports.hold(continuation.object, 1);
         clists.mention(vat, continuation.message.references());

@@ -67,6 +67,10 @@ public final class Failures {
         return row != null;
     }
 
+    boolean has(long id) {
+        return rows.peek(0, id) != null;
+    }
+
     /** Records a failure that cannot be retried. */
     void record(Outcome.Failure failure) {
         add(Names.NONE, "", Names.NONE, failure);

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
@@ -14,6 +15,8 @@ public final class Hosting {
     public final Failures failures;
     public final Scheduler scheduler;
     public final Clients clients;
+    public final Examination.Reader facts;
+    public final Breaking breaking;
 
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
         Vats vats = new Vats(store, agenda);
@@ -32,6 +35,8 @@ public final class Hosting {
                 store.kernel(), settings.caps(), vats, effects, sessions, events, openCalls, rows, protocol);
         clients = new Clients(store, protocol.connections, sessions, events, requests);
 
+        facts = new VatFacts(store, settings, protocol.links, sessions, failures);
+        breaking = new Breaking(vats, pacing, openCalls, protocol);
         scheduler = new Scheduler(store, vats, heap, continuations, pacing, turns, sessions, protocol);
     }
 

@@ -12,6 +12,7 @@ import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Value;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /** Calls to a client's objects, from when they leave its inbox until it answers. Each new incarnation gets them again. */
 final class OpenCalls {
@@ -76,6 +77,10 @@ final class OpenCalls {
         protocol.sending.answer(session.id, call, outcome);
         protocol.clists.unmention(session.id, message(call).references());
         protocol.exports.release(call.target(), 1);
+    }
+
+    void replace(long session, long id, UnaryOperator<Call> change) {
+        calls.replace(session, id, change);
     }
 
     /** Fails some of the calls of a session that has ended. Any of them may have run. */

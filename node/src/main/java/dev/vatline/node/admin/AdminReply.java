@@ -2,6 +2,7 @@ package dev.vatline.node.admin;
 
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.access.Token;
@@ -53,6 +54,8 @@ public sealed interface AdminReply {
 
     record Tokens(List<Token> tokens) implements AdminReply {}
 
+    record Examined(Page page) implements AdminReply {}
+
     default byte[] encode() {
         Encoder out = new Encoder();
         switch (this) {
@@ -68,6 +71,7 @@ public sealed interface AdminReply {
             case Failures failures ->
                 out.tag(5).number(failures.kernelCount).list(failures.kernels, KernelFailures::write);
             case Tokens(List<Token> tokens) -> out.tag(6).list(tokens, Token::write);
+            case Examined examined -> Records.write(examined, out.tag(32));
         }
         return out.finish();
     }
@@ -83,6 +87,7 @@ public sealed interface AdminReply {
                 case 4 -> new Report(NodeReport.read(in));
                 case 5 -> new Failures(in.count(), in.list(KernelFailures::read));
                 case 6 -> new Tokens(in.list(Token::read));
+                case 32 -> Records.read(Examined.class, in);
                 default -> throw Decoder.unknown("reply to an operator", tag);
             };
         });

@@ -2,6 +2,8 @@ package dev.vatline.node.admin;
 
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.examine.Breakage;
+import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.charter.Amendment;
 
 /** What an operator can ask of a cluster, through any of its nodes. */
@@ -24,6 +26,11 @@ public sealed interface AdminRequest {
     /** Gets {@link AdminReply.Tokens}. */
     record ListTokens() implements AdminRequest {}
 
+    /** Reads some of one kernel's rows. Gets {@link AdminReply.Examined}. */
+    record Examine(int kernel, Query query) implements AdminRequest {}
+
+    record Break(int kernel, Breakage order) implements AdminRequest {}
+
     default byte[] encode() {
         Encoder out = new Encoder();
         switch (this) {
@@ -34,6 +41,8 @@ public sealed interface AdminRequest {
             case OverrideGate(int group) -> out.tag(4).number(group);
             case Amend(Amendment amendment) -> amendment.write(out.tag(5));
             case ListTokens _ -> out.tag(6);
+            case Examine examine -> Records.write(examine, out.tag(32));
+            case Break order -> Records.write(order, out.tag(33));
         }
         return out.finish();
     }
@@ -49,6 +58,8 @@ public sealed interface AdminRequest {
                 case 4 -> new OverrideGate(in.count());
                 case 5 -> new Amend(Amendment.read(in));
                 case 6 -> new ListTokens();
+                case 32 -> Records.read(Examine.class, in);
+                case 33 -> Records.read(Break.class, in);
                 default -> throw Decoder.unknown("operator's request", tag);
             };
         });

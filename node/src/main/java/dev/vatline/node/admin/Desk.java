@@ -74,6 +74,8 @@ public final class Desk {
             case AdminRequest.ListFailures _ -> ask(request, everyone(), this::failures, reply);
             case AdminRequest.Retry retry -> askGroup(request, retry.kernel(), reply);
             case AdminRequest.Dismiss dismiss -> askGroup(request, dismiss.kernel(), reply);
+            case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
+            case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
             case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
             case AdminRequest.Amend _ -> askGroup(request, Charter.KEEPERS, reply);
             case AdminRequest.ListTokens _ ->
@@ -154,8 +156,20 @@ public final class Desk {
             if (answer != null) {
                 question.round.answers.add(answer);
             }
+            if (answer instanceof AdminReply.Examined) {
+                abandon(question.round);
+            }
             advance(question.round);
         }
+    }
+
+    /** The leader has answered, so a follower that is silent is not waited for. */
+    private void abandon(Round round) {
+        questions.values().stream()
+                .filter(question -> question.round.equals(round))
+                .forEach(question -> question.timer.cancel());
+        questions.values().removeIf(question -> question.round.equals(round));
+        round.unanswered = 0;
     }
 
     private AdminReply reports(List<AdminReply> answers) {

@@ -1,5 +1,6 @@
 package dev.vatline.node.drive;
 
+import dev.vatline.api.Timer;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.bytes.MalformedException;
@@ -7,13 +8,16 @@ import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.platform.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,7 @@ public final class KernelDriver {
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final Set<Client> heldBack = new LinkedHashSet<>();
     private final Runnable step = this::step;
+    private final Deque<Runnable> readers = new ArrayDeque<>();
     private List<Runnable> afterNextSeal = new ArrayList<>();
     private long lastConnection;
     private long unsealedBytes;
@@ -154,6 +159,14 @@ public final class KernelDriver {
             boolean result = change.test(kernel);
             afterNextSeal.add(() -> then.accept(result));
         });
+    }
+
+    /** Reads the kernel right after its next seal, and gives the result to {@code then} once that has committed. */
+    public <T> void read(Function<Kernel, T> reader, Consumer<T> then) {
+        tell(_ -> readers.add(() -> {
+            T result = reader.apply(kernel);
+            afterNextSeal.add(() -> then.accept(result));
+        }));
     }
 
     /** Drops the kernel. Nothing more leaves it, even if its batch commits. */
@@ -244,7 +257,7 @@ public final class KernelDriver {
     private void advance() {
         kernel.setTime(loop.wallMillis(), loop.steadyMillis());
         boolean hasMoreWork = work();
-        if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !hasRoom()) {
+        if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || !hasRoom()) {
             long gatherNanos = sealedNanos + GATHER_NANOS - loop.steadyNanos();
             isWaitingForLog = committing >= EAGER_COMMITS && gatherNanos > 0 && !hasMoreWork && hasRoom();
             if (isWaitingForLog) {
@@ -265,6 +278,12 @@ public final class KernelDriver {
 
     private void seal() {
         List<Output> outputs = kernel.seal();
+        if (!readers.isEmpty()) {
+            readers.remove().run();
+            if (!readers.isEmpty()) {
+                queueStep();
+            }
+        }
         List<Runnable> waiting = List.of();
         if (!afterNextSeal.isEmpty()) {
             waiting = afterNextSeal;

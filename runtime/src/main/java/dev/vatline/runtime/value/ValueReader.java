@@ -1,6 +1,7 @@
 package dev.vatline.runtime.value;
 
 import dev.vatline.kernel.turn.Value;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -13,17 +14,18 @@ import tools.jackson.dataformat.cbor.CBORParser;
 public final class ValueReader {
     private final CBORParser in;
     private final long[] references;
-    private final Scope scope;
+    private final @Nullable Scope scope;
     private int items;
 
-    private ValueReader(CBORParser in, long[] references, Scope scope) {
+    private ValueReader(CBORParser in, long[] references, @Nullable Scope scope) {
         this.in = in;
         this.references = references;
         this.scope = scope;
     }
 
     /** What {@code content} reads from a value. Any fault in the bytes is a {@link ValueException}. */
-    public static <T extends @Nullable Object> T read(Value value, Scope scope, Function<ValueReader, T> content) {
+    public static <T extends @Nullable Object> T read(
+            Value value, @Nullable Scope scope, Function<ValueReader, T> content) {
         try (CBORParser in = (CBORParser) Cbor.FACTORY.createParser(ObjectReadContext.empty(), value.bytes())) {
             ValueReader reader = new ValueReader(in, value.references(), scope);
             reader.next();
@@ -35,6 +37,11 @@ public final class ValueReader {
         } catch (JacksonException error) {
             throw new ValueException(ValueException.Kind.MALFORMED, error.getOriginalMessage());
         }
+    }
+
+    /** As above, for content that asks for no handle. */
+    static <T extends @Nullable Object> T read(Value value, Function<ValueReader, T> content) {
+        return read(value, null, content);
     }
 
     /** Reads the current item. */
@@ -117,7 +124,7 @@ public final class ValueReader {
     }
 
     Handle handle() {
-        return scope.handle(name());
+        return Objects.requireNonNull(scope).handle(name());
     }
 
     String text() {

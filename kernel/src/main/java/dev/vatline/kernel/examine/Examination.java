@@ -1,0 +1,153 @@
+package dev.vatline.kernel.examine;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Names;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one page of a query. It reads the sealed rows and not the tables, so it changes nothing and pushes nothing out
+ * of their caches, and it stops after a fixed amount of reading however large the kernel is.
+ */
+public final class Examination {
+    /** Turns a row into facts. */
+    public interface Reader {
+        List<? extends Fact> read(Space space, byte[] key, Decoder row, int valueBytes);
+    }
+
+    public static final int PAGE_ROWS = 1024;
+
+    private static final int PAGE_BYTES = 1 << 20;
+    private static final int KEYS_AT_ONCE = 64;
+
+    private final Store store;
+    private final Reader reader;
+    private final Query query;
+    private final List<Fact> facts = new ArrayList<>();
+    private int steps;
+    private long readBytes;
+
+    private Examination(Store store, Reader reader, Query query) {
+        this.store = store;
+        this.reader = reader;
+        this.query = query;
+    }
+
+    public static Page page(Store store, Reader reader, Query query) {
+        return new Examination(store, reader, query).page();
+    }
+
+    private Page page() {
+        Deque<Range> rest = new ArrayDeque<>(query.ranges());
+        while (!rest.isEmpty() && !isFull()) {
+            Range range = rest.removeFirst();
+            byte[] next = query.sieve() == Query.Sieve.HOLDERS ? leap(range) : walk(range);
+            if (next != null) {
+                rest.addFirst(new Range(range.space(), next, range.to()));
+            }
+        }
+        return new Page(
+                store.timeMillis(),
+                query.sieve().isRanking() ? Ranking.best(facts, query) : facts,
+                steps,
+                List.copyOf(rest));
+    }
+
+    private boolean isFull() {
+        return steps >= PAGE_ROWS
+                || readBytes >= PAGE_BYTES
+                || (!query.sieve().isRanking() && facts.size() >= Math.max(1, query.limit()));
+    }
+
+    /** Reads some rows, and returns where to go on, or null at the end of the range. */
+    private byte @Nullable [] walk(Range range) {
+        List<byte[]> keys = keys(range, KEYS_AT_ONCE);
+        for (byte[] key : keys) {
+            if (isFull()) {
+                return key;
+            }
+            read(range, key);
+        }
+        return keys.size() < KEYS_AT_ONCE ? null : Arrays.copyOf(keys.getLast(), keys.getLast().length + 1);
+    }
+
+    private byte @Nullable [] leap(Range range) {
+        List<byte[]> keys = keys(range, 1);
+        if (keys.isEmpty()) {
+            return null;
+        }
+        long major = major(keys.getFirst());
+        read(range, Range.key(major, query.subject()));
+        return Range.key(major + 1);
+    }
+
+    private List<byte[]> keys(Range range, int limit) {
+        if (Arrays.compareUnsigned(range.from(), range.to()) >= 0) {
+            return List.of();
+        }
+        return store.rows().keys(range.stored(range.from()), range.stored(range.to()), limit).stream()
+                .map(key -> Arrays.copyOfRange(key, 1, key.length))
+                .toList();
+    }
+
+    private void read(Range range, byte[] key) {
+        steps++;
+        byte[] row = store.rows().get(range.stored(key));
+        if (row == null) {
+            return;
+        }
+        readBytes += row.length;
+        if (query.sieve() == Query.Sieve.TOTALS) {
+            count(range.space(), major(key), row.length);
+            return;
+        }
+        List<? extends Fact> found = reader.read(range.space(), key, new Decoder(row), query.valueBytes());
+        steps += Math.max(0, found.size() - 1);
+        for (Fact fact : found) {
+            if (query.sieve() == Query.Sieve.EDGES) {
+                Edges.of(fact).forEach(facts::add);
+            } else if (isWanted(fact)) {
+                facts.add(fact);
+            }
+        }
+    }
+
+    private boolean isWanted(Fact fact) {
+        return (query.sieve() != Query.Sieve.CONCERNING || fact.concerns(query.subject()))
+                && !(fact instanceof Fact.Hosted vat && !vat.name().startsWith(query.prefix()));
+    }
+
+    private void count(Space space, long owner, long bytes) {
+        long vat = Names.kind(owner) == Names.Kind.OBJECT ? vatOf(owner) : owner;
+        if (!facts.isEmpty()
+                && facts.getLast() instanceof Fact.Total last
+                && last.vat() == vat
+                && last.space() == space) {
+            facts.set(facts.size() - 1, new Fact.Total(vat, space, last.rows() + 1, last.bytes() + bytes));
+        } else {
+            facts.add(new Fact.Total(vat, space, 1, bytes));
+        }
+    }
+
+    private long vatOf(long object) {
+        Range range = Range.row(Space.EXPORTS, object, 0);
+        byte[] row = store.rows().get(range.stored(range.from()));
+        return row != null
+                        && reader.read(Space.EXPORTS, range.from(), new Decoder(row), 0)
+                                        .getFirst()
+                                instanceof Fact.Exported export
+                ? export.vat()
+                : Names.systemVat(store.kernel());
+    }
+
+    private static long major(byte[] key) {
+        return ByteBuffer.wrap(key).getLong();
+    }
+}

@@ -1,0 +1,62 @@
+package dev.vatline.kernel.examine;
+
+import dev.vatline.kernel.turn.Names;
+import java.util.List;
+
+/**
+ * What an operator wants to know of some rows. It is answered a {@link Page} at a time.
+ *
+ * @param subject the name that the sieve looks for
+ * @param prefix only vats whose names start with this
+ * @param limit a page ends once it has this many facts. For a ranking, it keeps this many.
+ * @param valueBytes how much of each value to include
+ */
+public record Query(List<Range> ranges, Sieve sieve, long subject, String prefix, int limit, int valueBytes) {
+    /** Enough for the name of a method or a class. */
+    public static final int NAME_BYTES = 256;
+
+    /** Which facts are wanted. */
+    public enum Sieve {
+        ALL,
+        /** Those that {@linkplain Fact#concerns concern} the subject. */
+        CONCERNING,
+        /** Rows whose minor key is the subject. It costs a step for each major key, however many rows that has. */
+        HOLDERS,
+        /** The promises that have waited longest. */
+        OLDEST,
+        /** The promises that have the most queued. */
+        LARGEST,
+        /** Only {@link Fact.Total}s. */
+        TOTALS,
+        /** Only {@link Fact.Edge}s. */
+        EDGES;
+
+        public boolean isRanking() {
+            return this == OLDEST || this == LARGEST;
+        }
+    }
+
+    public static Query of(Sieve sieve, long subject, List<Range> ranges) {
+        return new Query(ranges, sieve, subject, "", 20_000, NAME_BYTES);
+    }
+
+    public static Query of(Range... ranges) {
+        return of(Sieve.ALL, Names.NONE, List.of(ranges));
+    }
+
+    public Query over(List<Range> rest) {
+        return new Query(rest, sieve, subject, prefix, limit, valueBytes);
+    }
+
+    public Query named(String start) {
+        return new Query(ranges, sieve, subject, start, limit, valueBytes);
+    }
+
+    public Query atMost(int facts) {
+        return new Query(ranges, sieve, subject, prefix, facts, valueBytes);
+    }
+
+    public Query withValues(int bytes) {
+        return new Query(ranges, sieve, subject, prefix, limit, bytes);
+    }
+}

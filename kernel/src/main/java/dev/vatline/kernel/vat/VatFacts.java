@@ -1,0 +1,98 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.examine.Examination;
+import dev.vatline.kernel.examine.Excerpt;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Frames;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.link.LinkFacts;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.OrderFacts;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Value;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** Every kind of row, for an operator. Those of vats and sessions are read here. */
+record VatFacts(Store store, Settings settings, Links links, Sessions sessions, Failures failures)
+        implements Examination.Reader {
+    @Override
+    public List<? extends Fact> read(Space space, byte[] bytes, Decoder in, int valueBytes) {
+        ByteBuffer numbers = ByteBuffer.wrap(Arrays.copyOf(bytes, 2 * Long.BYTES));
+        Key key = new Key(numbers.getLong(), numbers.getLong());
+        return switch (space) {
+            case LINKS, ARRIVALS, OUTBOXES, PARKED -> LinkFacts.read(store.kernel(), links, space, key, in);
+            case VATS -> {
+                Vat vat = Vat.read(in);
+                yield List.of(new Fact.Hosted(
+                        vat.id,
+                        vat.name,
+                        vat.program,
+                        vat.isSession,
+                        vat.isEnding,
+                        vat.inbox.head(),
+                        vat.inbox.length(),
+                        vat.notices.length()));
+            }
+            case SESSIONS -> List.of(attendance(Session.read(in)));
+            case STATES -> List.of(new Fact.Saved(key.minor(), new byte[0], Excerpt.of(Value.read(in), valueBytes)));
+            case OBJECT_ROWS ->
+                List.of(new Fact.Saved(
+                        key.major(),
+                        Arrays.copyOfRange(bytes, Long.BYTES, bytes.length),
+                        Excerpt.of(Value.read(in), valueBytes)));
+            case CONTINUATIONS -> {
+                Continuation step = Continuation.read(in);
+                yield List.of(new Fact.Continuing(
+                        key.minor(),
+                        step.object,
+                        Excerpt.of(step.message, valueBytes),
+                        step.promises,
+                        step.missing,
+                        step.deadlineMillis,
+                        step.connection != Continuation.NO_CONNECTION,
+                        failures.has(key.minor()),
+                        step.sinceMillis));
+            }
+            case INBOXES ->
+                switch (Mail.read(in)) {
+                    case Mail.Delivery(Call call) -> List.of(Frames.at(space, key.major(), key.minor(), call));
+                    case Mail.Told told ->
+                        List.of(Frames.at(
+                                space,
+                                key.major(),
+                                key.minor(),
+                                new Frame.Resolved(key.major(), told.ticket(), told.answer())));
+                    case Mail.Unheld _ -> List.of();
+                };
+            case OPEN_CALLS, PACED_CALLS -> List.of(Frames.at(space, key.major(), key.minor(), Call.readFields(in)));
+            case PACES -> {
+                Pacing.Pace pace = Pacing.Pace.read(in);
+                yield List.of(
+                        OrderFacts.paced(key.minor(), pace.debt, pace.calls.length(), pace.continuations.length()));
+            }
+            default -> OrderFacts.read(settings.caps(), space, key, in, valueBytes);
+        };
+    }
+
+    private Fact.Attendance attendance(Session session) {
+        long lifeMillis = session.isLasting ? settings.lastingSessionMillis() : settings.sessionMillis();
+        // Its connection went with an earlier leader, at some time since its alarm was set, and it gets another term.
+        long sinceMillis = session.wasConnected ? 0 : session.alarmMillis - lifeMillis;
+        return new Fact.Attendance(
+                session.id,
+                sessions.attachment(session.id) != null,
+                sinceMillis,
+                session.alarmMillis + (session.wasConnected ? lifeMillis : 0),
+                session.openCalls,
+                session.lastDelivered,
+                session.events.length());
+    }
+}
