@@ -12,6 +12,9 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.session.FromClient;
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.platform.wire.ToNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,6 +176,44 @@ class CallsTest extends ClientTestBase {
             client.release(copy);
             assertThat(client.await(client.await(again).note(round))).isEqualTo(round + 1);
         }
+    }
+
+    @Test
+    void aRequestThatTheKernelRefusesFailsAloneAndIsNotCalledSaved() {
+        Desk host = Promise.of(client.frontDesk()).as(Desk.class);
+        Promise<Integer> before = west.note(0);
+        Promise<Integer> refused = client.together(() -> {
+            var _ = west.setNext(host);
+            return west.note(-1);
+        });
+        Promise<Integer> after = west.note(1);
+
+        assertFails(client::awaitSaved, NOT_RUN, "IllegalAct");
+        assertFails(() -> client.await(refused), NOT_RUN, "IllegalAct");
+        assertThat(List.of(client.await(before), client.await(after))).containsExactly(1, 2);
+        client.awaitSaved();
+    }
+
+    @Test
+    void aTraceCoversOnlyItsBlock() {
+        List<Trace> traces = new ArrayList<>();
+        world.run(Duration.ofSeconds(1));
+        world.network().tap((from, _, packet) -> {
+            if (from.name().startsWith("client") && ToNode.decode(packet) instanceof ToNode.Packet(byte[] bytes)) {
+                for (FromClient message : FromClient.decode(bytes)) {
+                    if (message instanceof FromClient.Request request) {
+                        traces.add(request.trace());
+                    }
+                }
+            }
+        });
+
+        var _ = client.traced("00-0000000000000001f000000000000002-0000000000000003-01", () -> west.note(1));
+        west.tell(2);
+        client.awaitSaved();
+
+        assertThat(traces).containsExactly(new Trace(1, 0xf000_0000_0000_0002L, 3, 1), null);
+        assertThatThrownBy(() -> client.traced("00-12", west::notes)).hasMessageContaining("traceparent");
     }
 
     @Test
