@@ -28,3 +28,6 @@ second loses its kernels. Stopping at the first compiler tier cut a start's CPU 
 it, so it is not used.
 
 What is left is mostly the JDK's table for P-256 (0.25 s in that log) and the TOML parser (0.3 s).
+
+Two more options were tried, and left out. `GCTimeRatio=99` gave a node at peak load 12 pauses in place of 18, but as much pause time (428 ms against
+461 ms) and 80 MB more. A periodic collection brought a node only from 190-220 MiB to 168-180 MiB after a burst of traffic.

@@ -41,17 +41,20 @@ public final class Chaos {
     private static final String RUNNER = "runner";
 
     private final Settings settings;
+    private final Consumer<String> announce;
     private final Consumer<String> progress;
     private final Writer historyOut;
     private final SplittableRandom random;
     private final List<Nemesis.Outcome> outcomes = new ArrayList<>();
     private final List<Step> complaints = new ArrayList<>();
     private int faultsBegun;
-    private long startNanos = System.nanoTime();
+    private long startNanos;
+    private long startMillis;
 
     /** The whole history is written to {@code historyOut}, one event a line. */
     public Chaos(Settings settings, Consumer<String> progress, Writer historyOut) {
         this.settings = settings;
+        this.announce = progress;
         this.progress =
                 line -> progress.accept("%6.1f s  %s".formatted(elapsed().toMillis() / 1e3, line));
         this.historyOut = historyOut;
@@ -61,7 +64,7 @@ public final class Chaos {
     /** Starts a cluster, and applies faults until the time is up and each kind has been applied once. */
     public ChaosReport onLocalCluster(ClusterPlan plan, List<FaultKind> kinds, Duration longestFault)
             throws IOException, InterruptedException {
-        progress.accept("starting " + plan.describe());
+        announce.accept("Starting " + plan.describe() + ".");
         try (LocalCluster cluster =
                         LocalCluster.start(plan.conditions(Conditions.NONE.withDelayMillis(settings.delayMillis)));
                 var workload = new Workload(
@@ -109,8 +112,9 @@ public final class Chaos {
     }
 
     private void begin(Workload workload) {
-        progress.accept("the banks are open; starting %.0f jobs a second".formatted(settings.jobsPerSecond));
+        announce.accept("The banks are open. Starting %.0f jobs a second.".formatted(settings.jobsPerSecond));
         startNanos = System.nanoTime();
+        startMillis = System.currentTimeMillis();
         workload.start(settings.jobsPerSecond);
     }
 
@@ -130,6 +134,7 @@ public final class Chaos {
         } catch (RuntimeException failure) {
             complain("the record could not be read back: " + failure.getMessage());
         }
+        recorded.replaceAll(step -> new Step(step.vat(), step.timeMillis() - startMillis, step.events()));
         // Without the objects' side, every call would look lost, and bury the real complaint.
         List<Step> judged = new ArrayList<>(complaints);
         judged.addAll(complete ? recorded : List.of());
@@ -172,7 +177,7 @@ public final class Chaos {
 
     private void complain(String complaint) {
         progress.accept(complaint);
-        complaints.add(new Step(RUNNER, System.currentTimeMillis(), new Event.Complained(complaint)));
+        complaints.add(new Step(RUNNER, elapsed().toMillis(), new Event.Complained(complaint)));
     }
 
     private Duration elapsed() {

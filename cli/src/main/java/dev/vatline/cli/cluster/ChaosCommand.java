@@ -92,7 +92,7 @@ public final class ChaosCommand implements Callable<Integer> {
                         .toList();
         long chosenSeed = seed == null ? ThreadLocalRandom.current().nextInt(1_000_000) : seed;
         var settings = new Chaos.Settings(chosenSeed, Duration.ofSeconds(seconds), jobsPerSecond, delayMillis);
-        System.err.println("seed " + chosenSeed);
+        System.err.println("The seed is " + chosenSeed + ".");
         try (Writer history = historyFile == null ? Writer.nullWriter() : Files.newBufferedWriter(historyFile)) {
             var chaos = new Chaos(settings, System.err::println, history);
             ChaosReport report = running
