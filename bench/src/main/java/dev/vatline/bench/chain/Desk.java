@@ -2,11 +2,16 @@ package dev.vatline.bench.chain;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import java.time.Duration;
 
 /** Sends one vat's share of the peak load, and checks every answer. */
 interface Desk extends Remote {
-    /** Starts operations at random times, whatever became of earlier ones, and keeps some promises unresolved. */
-    Promise<Void> start(double callsPerSecond, int promises);
+    /**
+     * Starts operations at random times, whatever became of earlier ones, and keeps some promises unresolved.
+     *
+     * @param limit when it stops by itself, in case its generator has died
+     */
+    Promise<Void> start(double callsPerSecond, int promises, Duration limit);
 
     /** Starts nothing more. */
     Promise<Void> stop();

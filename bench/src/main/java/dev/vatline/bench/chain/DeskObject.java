@@ -4,6 +4,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
 import dev.vatline.bench.load.Mix;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,7 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
     private boolean running;
     private double meanGapMillis;
     private double dueMillis;
+    private long stopMillis;
     private long operations;
     private long checksum;
     private long calls;
@@ -43,7 +45,8 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
     }
 
     @Override
-    public Promise<Void> start(double callsPerSecond, int promises) {
+    public Promise<Void> start(double callsPerSecond, int promises, Duration limit) {
+        stopMillis = now().plus(limit).toEpochMilli();
         running = true;
         for (int i = 0; i < promises; i++) {
             hold(Mix.unit(nextId()));
@@ -56,6 +59,7 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
 
     @Override
     public void tick() {
+        running &= now().toEpochMilli() < stopMillis;
         if (!running) {
             return;
         }

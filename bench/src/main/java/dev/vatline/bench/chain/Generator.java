@@ -115,7 +115,8 @@ final class Generator {
         double nodesPerDesk = (double) layout.nodes / layout.stations.size();
         double callsPerSecond = PeakMix.CALLS_PER_NODE_SECOND * nodesPerDesk * settings.scale();
         int promises = (int) Math.ceil(PeakMix.PROMISES_PER_NODE * nodesPerDesk * settings.scale());
-        Results.each(client, desks, desk -> desk.start(callsPerSecond, promises));
+        Duration limit = settings.warmUp().plus(settings.length()).plus(Results.PATIENCE);
+        Results.each(client, desks, desk -> desk.start(callsPerSecond, promises, limit));
         meet("started");
     }
 
