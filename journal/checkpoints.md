@@ -31,6 +31,8 @@ in, and the others are never asked.
 ## Rebuilding a replica, then losing the leader
 
 With 2 GiB of rows and 62 MiB a second of writes, failover just after a rebuild took 8.8 s. The rebuilt replica called
-itself a follower while it was still far behind, and the other follower had trimmed the log that it needed, so the new
-leader had to send a second snapshot before it could commit. Now the leader tells its followers how much log the
-slowest needs, and a replica that is far behind says so.
+itself a follower while it was still a gigabyte behind, and the other follower had trimmed the log that it needed, so
+the new leader had to send a second snapshot before it could commit. Having followers keep what the slowest needs
+removed the second snapshot and left 8.5 s: the gigabyte still had to cross. The real fault was the status. A replica
+now reports that it is catching up until it is near the leader, and failover from there took 1.3 s. Until then the
+group has two whole replicas, and losing one of them costs the time to finish catching up.

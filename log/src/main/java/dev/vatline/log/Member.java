@@ -86,7 +86,7 @@ final class Member {
         scrub = new Scrub(scope, store);
         candidacy = new Candidacy(context.self(), scope, writer, floor, context.peers(), context.wishes());
         consensus = new Consensus(context.identity(), scope, writer, context.random(), candidacy);
-        following = new Following(consensus, writer, store, context.peers(), this::canLead);
+        following = new Following(consensus, writer, store, floor, context.peers(), this::canLead);
         snapshots = new SnapshotReceiver(scope, context.peers(), new Generations(recovery, consensus, installer));
     }
 
@@ -184,7 +184,7 @@ final class Member {
 
     ReplicaStatus status() {
         Members members = log.membersAt(writer.commitIndex());
-        boolean isWhole = !following.isFarBehind()
+        boolean isWhole = !floor.isFarAbove(log.lastIndex())
                 && !floor.isAbove(synced())
                 && members.voters().contains(context.self());
         ReplicaStatus.Role follower = isWhole && !pledge().isImpaired() && writer.isPledgeSynced()

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  */
 public final class LogBench {
     private static final int CHECKED_ROWS = 2000;
+    private static final int CHECKED_BYTES = 1 << 30;
 
     /**
      * What to measure.
@@ -150,7 +151,8 @@ public final class LogBench {
         Rows rows = Objects.requireNonNull(next.leadership()).rows();
         long wrong = LongStream.concat(
                         LongStream.of((writer.committedRows() - 1) % plan.keys),
-                        new Random(plan.seed).longs(CHECKED_ROWS, 0, liveRows))
+                        new Random(plan.seed)
+                                .longs(Math.min(CHECKED_ROWS, CHECKED_BYTES / (plan.rowBytes + 1)), 0, liveRows))
                 .filter(number -> !next.call(() -> writer.isRight(rows, number)))
                 .count();
         figures.checkEqual(0, wrong, "wrong rows on the next leader");

@@ -18,9 +18,19 @@ public final class Floor {
     private Position committed = Position.ORIGIN;
     private @Nullable Gate again;
     private int strandedTicks;
+    private long heardCommitIndex;
 
     public boolean isAbove(Position other) {
         return other.isBehind(position);
+    }
+
+    /** Whether a log is so far from what a leader last said was committed that the group could not lean on it. */
+    public boolean isFarAbove(long lastIndex) {
+        return heardCommitIndex - lastIndex > Consensus.PENDING_ENTRIES;
+    }
+
+    void heardOfCommit(long index) {
+        heardCommitIndex = index;
     }
 
     public void raiseTo(Gate gate) {

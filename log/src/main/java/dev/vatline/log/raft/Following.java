@@ -15,6 +15,7 @@ public final class Following {
     private final Consensus consensus;
     private final LogWriter writer;
     private final Store store;
+    private final Floor floor;
     private final Peers peers;
     private final BooleanSupplier canLead;
     private int leader = Replica.NOBODY;
@@ -22,15 +23,17 @@ public final class Following {
     private int epoch;
     private long matchedIndex;
     private long reportedIndex;
-    private long leaderCommitIndex;
+
     private long neededAfter;
     private boolean isAnswerDue;
     private boolean hasHeard;
 
-    public Following(Consensus consensus, LogWriter writer, Store store, Peers peers, BooleanSupplier canLead) {
+    public Following(
+            Consensus consensus, LogWriter writer, Store store, Floor floor, Peers peers, BooleanSupplier canLead) {
         this.consensus = consensus;
         this.writer = writer;
         this.store = store;
+        this.floor = floor;
         this.peers = peers;
         this.canLead = canLead;
     }
@@ -42,7 +45,7 @@ public final class Following {
         long commitIndex = consensus.commitIndex();
         long matched = consensus.append(member, append);
         if (append.term() == consensus.term()) {
-            leaderCommitIndex = append.commitIndex();
+            floor.heardOfCommit(append.commitIndex());
             neededAfter = append.neededAfter();
         }
         // Sent something old, MicroRaft answers with its commit index unchecked. The leader must show that it has that.
@@ -73,11 +76,6 @@ public final class Following {
     /** The index after which the leader last said that some follower needs the log. */
     public long neededAfter() {
         return neededAfter;
-    }
-
-    /** Whether the group would have to wait for this replica, if it lost another. */
-    public boolean isFarBehind() {
-        return leaderCommitIndex - writer.log().lastIndex() > Consensus.PENDING_ENTRIES;
     }
 
     public void tick() {
