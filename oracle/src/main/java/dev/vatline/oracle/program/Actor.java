@@ -111,7 +111,7 @@ public final class Actor {
             }
         };
         if (!memory.open) {
-            moves.useRights();
+            new Decisions(hand).useRights();
         }
         if (called) {
             voice.note(new Event.Returned(letter.id(), result));
@@ -140,7 +140,7 @@ public final class Actor {
     private Result nextTick(long ticksLeft) {
         Purpose purpose = ticksLeft > 0 ? Purpose.TICK : Purpose.CLOSE;
         moves.startTimer(
-                new Letter(purpose, moves.id("t"), FUEL_PER_TICK, ticksLeft, List.of(), List.of()), hand.soon());
+                new Letter(purpose, hand.id("t"), FUEL_PER_TICK, ticksLeft, List.of(), List.of()), hand.soon());
         return Moves.NOTHING;
     }
 
@@ -193,7 +193,7 @@ public final class Actor {
     }
 
     private Result close() {
-        moves.useRights();
+        new Decisions(hand).useRights();
         moves.stopFearingCuts();
         new Shelf(hand).clear();
         memory.open = false;

@@ -41,6 +41,10 @@ final class Hand {
         return items.get(dice.nextInt(items.size()));
     }
 
+    String id(String prefix) {
+        return prefix + voice.fresh();
+    }
+
     long soon() {
         return voice.timeMillis() + dice.nextLong(2L * memory.temperament.paceMillis());
     }

@@ -19,6 +19,7 @@ final class Moves {
     private final Stage stage;
     private final Voice voice;
     private final Memory memory;
+    private final Decisions decisions;
     private int fuel;
 
     Moves(Hand hand, int fuel) {
@@ -27,26 +28,23 @@ final class Moves {
         stage = hand.stage;
         voice = hand.voice;
         memory = hand.memory;
+        decisions = new Decisions(hand);
     }
 
     static String causeOf(String id) {
         return "tantrum-" + id;
     }
 
-    String id(String prefix) {
-        return prefix + voice.fresh();
-    }
-
     void spendAll() {
         while (fuel > 0) {
             if (hand.chance(15 * memory.rights.size())) {
-                use(memory.rights.remove(hand.dice.nextInt(memory.rights.size())));
+                decisions.use(memory.rights.remove(hand.dice.nextInt(memory.rights.size())));
             }
             tidy();
             if (hand.chance(Habit.NEW_PROMISES, 8)) {
-                hand.take(newPromise());
+                hand.take(decisions.newPromise());
             } else if (hand.chance(Habit.NEW_OBJECTS, 5)) {
-                hand.take(newObject());
+                hand.take(decisions.newObject());
             }
             if (hand.chance(Habit.CHAINS, 12)) {
                 chain();
@@ -107,7 +105,7 @@ final class Moves {
 
     /** Sends a message whose turn has no fuel. */
     void tell(Ref target, Purpose purpose, List<Ref> refs) {
-        Letter letter = new Letter(purpose, id("m"), 0, refs);
+        Letter letter = new Letter(purpose, hand.id("m"), 0, refs);
         voice.tell(target, letter.write());
         noteSent(letter, target, null);
     }
@@ -132,8 +130,8 @@ final class Moves {
         fuel--;
         long cents = hand.dice.nextLong(1, memory.cents + 1);
         changeBalance(-cents);
-        Ref paid = call(hand.pick(), new Letter(Purpose.PAY, id("m"), cents, List.of()));
-        save(new Letter(Purpose.SETTLE, id("w"), cents, List.of(paid)), List.of(paid), 1, NEVER);
+        Ref paid = call(hand.pick(), new Letter(Purpose.PAY, hand.id("m"), cents, List.of()));
+        save(new Letter(Purpose.SETTLE, hand.id("w"), cents, List.of(paid)), List.of(paid), 1, NEVER);
     }
 
     void changeBalance(long change) {
@@ -144,7 +142,7 @@ final class Moves {
     private Letter write(Ref target) {
         Purpose purpose = hand.chance(Habit.FAILURES, 6) ? Purpose.THROW : Purpose.CALL;
         List<Ref> refs = hand.pickSome(hand.anyOf(List.of(0, 1, 1, 2)));
-        return new Letter(purpose, id("m"), shareOfFuel(), 0, refs, rightsToPass(target.isObject()));
+        return new Letter(purpose, hand.id("m"), shareOfFuel(), 0, refs, decisions.rightsToPass(target.isObject()));
     }
 
     private int shareOfFuel() {
@@ -184,26 +182,7 @@ final class Moves {
             return new Result.Reference(call(target, write(target)));
         }
         boolean later = hand.chance(Habit.NEW_PROMISES, memory.open ? 50 : 10);
-        return later ? new Result.Reference(newPromise()) : anyValue();
-    }
-
-    private Result anyValue() {
-        if (hand.chance(Habit.REFERENCES_IN_DATA, 15) || hand.chance(3)) {
-            return anyData();
-        }
-        if (hand.chance(Habit.NEW_OBJECTS, 15)) {
-            return new Result.Reference(newObject());
-        }
-        return new Result.Reference(hand.chance(35) ? hand.pick() : hand.pickObject());
-    }
-
-    private Result.Data anyData() {
-        List<Ref> refs = new ArrayList<>();
-        if (hand.chance(Habit.REFERENCES_IN_DATA, 90)) {
-            refs.addAll(hand.pickSome(hand.dice.nextInt(1, 4)));
-            rightsToPass(false).forEach(right -> refs.add(right.resolver()));
-        }
-        return new Result.Data(id("d"), refs);
+        return later ? new Result.Reference(decisions.newPromise()) : decisions.anyValue();
     }
 
     // Overload
@@ -215,9 +194,9 @@ final class Moves {
             Ref room = voice.room(ref);
             voice.note(new Event.Created(room));
             voice.note(new Event.Resolved(room, new Result.Data("")));
-            save(new Letter(Purpose.ROOM, id("w"), 1, 0, List.of(room, ref), List.of()), List.of(room), 1, NEVER);
+            save(new Letter(Purpose.ROOM, hand.id("w"), 1, 0, List.of(room, ref), List.of()), List.of(room), 1, NEVER);
         } else if (memory.open && hand.chance(60)) {
-            Letter letter = new Letter(Purpose.CUT, id(CUT_PREFIX), 1, 0, List.of(ref), List.of());
+            Letter letter = new Letter(Purpose.CUT, hand.id(CUT_PREFIX), 1, 0, List.of(ref), List.of());
             memory.waits.put(letter.id(), stage.awaitCut(letter.write(), ref));
         } else {
             renew(ref);
@@ -245,7 +224,7 @@ final class Moves {
         int needed = promises.isEmpty() ? 1 : hand.dice.nextInt(1, promises.size() + 1);
         if (promises.isEmpty() && hand.chance(Habit.FAILURES, 15)) {
             fuel--;
-            stage.await(new Letter(Purpose.THROW, id("w"), 0, hand.pickSome(1)).write(), promises, 1, hand.soon());
+            stage.await(new Letter(Purpose.THROW, hand.id("w"), 0, hand.pickSome(1)).write(), promises, 1, hand.soon());
         } else {
             await(promises, needed, promises.isEmpty() || hand.chance(40) ? hand.soon() : NEVER);
         }
@@ -255,8 +234,13 @@ final class Moves {
         List<Ref> refs = new ArrayList<>(hand.chance(85) ? promises : List.of());
         int lookedAt = refs.size();
         refs.addAll(hand.pickSome(hand.chance(25) ? 1 : 0));
-        Letter letter =
-                new Letter(Purpose.WAKE, id("w"), shareOfFuel(), lookedAt, refs, rightsToPass(deadlineMillis != NEVER));
+        Letter letter = new Letter(
+                Purpose.WAKE,
+                hand.id("w"),
+                shareOfFuel(),
+                lookedAt,
+                refs,
+                decisions.rightsToPass(deadlineMillis != NEVER));
         long wait = save(letter, promises, needed, deadlineMillis);
         if (wait != 0 && hand.chance(Habit.JOINS_AND_TIMERS, 50)) {
             memory.waits.put(letter.id(), wait);
@@ -271,73 +255,5 @@ final class Moves {
         promises.forEach(hand::look);
         voice.note(new Event.Awaited(letter.id(), stage.self(), promises, needed, deadlineMillis));
         return stage.await(letter.write(), promises, needed, deadlineMillis);
-    }
-
-    // New objects, new promises and their resolvers
-
-    private Ref newObject() {
-        Hand child = new Hand(stage.makeObject(), new Memory(memory.temperament, memory.sturdy));
-        voice.note(new Event.Created(child.stage.self()));
-        child.memory.anchors.add(hand.pickObject());
-        if (hand.chance(Habit.ROWS, 30)) {
-            new Shelf(child).put(hand.pickObject());
-        }
-        if (hand.chance(50)) {
-            child.memory.open = true;
-            child.take(hand.pick());
-            long lifeMillis = hand.dice.nextLong(memory.temperament.spanMillis() + 1);
-            new Moves(child, 0).startTimer(new Letter(Purpose.CLOSE, id("t"), 0, List.of()), hand.soon() + lifeMillis);
-        }
-        child.save();
-        return child.stage.self();
-    }
-
-    private Ref newPromise() {
-        Voice.Pair pair = voice.makePromise();
-        voice.note(new Event.Created(pair.promise()));
-        boolean races = memory.sturdy && hand.chance(Habit.RACING_RESOLVERS, 10);
-        memory.rights.add(
-                new Right(pair.resolver(), pair.promise(), races ? Right.Kind.MADE_FOR_RACING : Right.Kind.SOLE));
-        return pair.promise();
-    }
-
-    private List<Right> rightsToPass(boolean sureToArrive) {
-        Right right = memory.rights.isEmpty() ? null : hand.anyOf(memory.rights);
-        if (right != null && right.races() && hand.chance(40)) {
-            return List.of(right.as(Right.Kind.RACING));
-        }
-        if (right != null
-                && right.kind() == Right.Kind.SOLE
-                && sureToArrive
-                && hand.chance(Habit.PASSED_RESOLVERS, 25)) {
-            memory.rights.remove(right);
-            return List.of(right);
-        }
-        return List.of();
-    }
-
-    void useRights() {
-        while (!memory.rights.isEmpty()) {
-            use(memory.rights.removeFirst());
-        }
-    }
-
-    private void use(Right right) {
-        if (right.kind() == Right.Kind.SPENT) {
-            voice.resolve(right.resolver(), new Result.Data("too-late"));
-        } else if (right.races()) {
-            resolve(right, anyData());
-        } else if (!hand.chance(Habit.FAILURES, 5)) {
-            boolean rejects = hand.chance(Habit.FAILURES, 5);
-            resolve(right, rejects ? new Result.Failure(Result.Certainty.THREW, causeOf(id("r"))) : anyValue());
-            if (hand.chance(10)) {
-                memory.rights.add(right.as(Right.Kind.SPENT));
-            }
-        }
-    }
-
-    private void resolve(Right right, Result result) {
-        voice.note(new Event.Resolved(right.promise(), result));
-        voice.resolve(right.resolver(), result);
     }
 }
