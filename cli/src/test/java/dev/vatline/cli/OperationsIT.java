@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -76,7 +78,7 @@ class OperationsIT {
 
             isDone.set(true);
             assertThat(deposits.get()).isPositive();
-            assertThat(operate("failures", "--json")).contains("\"failures\":[]");
+            dismissAFailure(teller, account);
             operate("token", "revoke", "teller");
             assertThat(teller.ended().get().getMessage()).contains("revoked");
         }
@@ -134,6 +136,18 @@ class OperationsIT {
             Thread.sleep(500);
         }
         assertThat(operate("status", "--wait", "60")).contains(added).doesNotContain(dead);
+    }
+
+    private void dismissAFailure(Client client, Account account) {
+        client.together(() -> {
+            var _ = account.deposit(-1);
+            return List.of();
+        });
+        client.await(account.position());
+        Matcher id = Pattern.compile("(?m)^([0-9]+:[0-9a-f]+) .* bank ").matcher(operate("failures"));
+        assertThat(id.find()).isTrue();
+        operate("failures", "--dismiss", id.group(1));
+        assertThat(operate("failures", "--json")).contains("\"failures\":[]");
     }
 
     private void assertSecretsAreKept() throws IOException {

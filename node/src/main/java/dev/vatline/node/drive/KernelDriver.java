@@ -1,6 +1,5 @@
 package dev.vatline.node.drive;
 
-import dev.vatline.api.Timer;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.bytes.MalformedException;

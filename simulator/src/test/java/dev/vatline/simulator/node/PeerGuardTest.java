@@ -37,6 +37,13 @@ class PeerGuardTest {
     }
 
     @Test
+    void closesAConnectionFromANodeThatNeverSaysHello() {
+        Probe probe = new Probe(world, "east-0", new Peer.Node("west-0"));
+
+        assertThat(world.runUntil(probe::isClosed, Duration.ofSeconds(11))).isTrue();
+    }
+
+    @Test
     void aClientCannotSpeakAsANode() {
         Probe probe = new Probe(world, "east-0", new Peer.Client());
         probe.send(new PeerMessage.LinkPacket(0, 3, 1, 0, false, new byte[8]).encode());
