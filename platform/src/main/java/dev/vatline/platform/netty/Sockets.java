@@ -14,13 +14,19 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
+import io.netty.util.internal.PlatformDependent;
 
 /** Sockets and their options: epoll on Linux, whose timers are finer than a millisecond, and the JDK's elsewhere. */
 final class Sockets {
     /** A connection whose bytes go unacknowledged for this long is closed, so that its owner dials again. */
     static final int UNACKNOWLEDGED_MILLIS = 10_000;
 
-    private static final boolean EPOLL = Epoll.isAvailable();
+    private static final String EPOLL_LIBRARY =
+            "/META-INF/native/libnetty_transport_native_epoll_" + PlatformDependent.normalizedArch() + ".so";
+
+    /** Merely asking Netty would make the JVM warn of native access, in a client that has no library to load. */
+    private static final boolean EPOLL = Sockets.class.getResource(EPOLL_LIBRARY) != null && Epoll.isAvailable();
+
     private static final int TCP = 6;
     private static final ChannelOption<Integer> LONGEST_RETRY_MILLIS =
             new IntegerUnixChannelOption("TCP_RTO_MAX_MS", TCP, 44);
