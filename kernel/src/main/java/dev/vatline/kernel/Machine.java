@@ -104,7 +104,7 @@ final class Machine implements Kernel {
             switch (task.kind()) {
                 case VAT -> steps += hosting.scheduler.run(task.subject(), budget - steps) - 1;
                 case PLACE -> protocol.forwarding.drain(task.subject());
-                case POSITION, SEAM -> protocol.router.release(task);
+                case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
                 case LINGERING -> protocol.retirement.review((int) task.subject());
             }
             protocol.router.endStep();

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gate {
     private static final int FOR_POSITION = 0;
     private static final int FOR_SEAM = 1;
+    private static final int FOR_LATER = 2;
 
     /** How far the link from one kernel has got. */
     static final class Arrivals {
@@ -80,9 +81,21 @@ public final class Gate {
         return passes;
     }
 
+    /** Takes the next frame of a link, and parks it for a later step whether it could pass or not. */
+    public void postpone(Envelope envelope) {
+        Arrivals link = arrivals.editOrAdd(Position.sender(envelope.position()), 0, Arrivals::new);
+        park(envelope, link, envelope.position(), FOR_LATER);
+        link.received = Position.sequence(envelope.position());
+        agenda.add(Agenda.Kind.POSTPONED, envelope.position());
+    }
+
     /** Does one step of an agenda's task. Returns a frame if it now passes, and then it must be acted on at once. */
     public @Nullable Envelope release(Agenda.Task task) {
-        int kind = task.kind() == Agenda.Kind.SEAM ? FOR_SEAM : FOR_POSITION;
+        int kind = switch (task.kind()) {
+            case SEAM -> FOR_SEAM;
+            case POSTPONED -> FOR_LATER;
+            default -> FOR_POSITION;
+        };
         Long position = obstacles.remove(task.subject(), kind);
         if (position == null) {
             return null;

@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 
 /** Takes frames through the gate, and acts on each one that passes. */
 public final class Router {
+    /** Frames within a kernel can set each other off along a whole path of forwarders. Past this many, the rest wait their turn. */
+    private static final int STEP_FRAMES = 2048;
+
     private final int self;
     private final Links links;
     private final Gate gate;
@@ -75,9 +78,14 @@ public final class Router {
 
     /** Acts on the frames that this kernel has sent to itself, and retires what the step has let go. */
     public void endStep() {
+        int frames = 0;
         do {
             for (Envelope envelope = links.takeLocal(); envelope != null; envelope = links.takeLocal()) {
-                arrive(envelope);
+                if (++frames <= STEP_FRAMES) {
+                    arrive(envelope);
+                } else {
+                    gate.postpone(envelope);
+                }
             }
         } while (retirement.sweepOne());
     }

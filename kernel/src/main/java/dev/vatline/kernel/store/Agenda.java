@@ -18,7 +18,9 @@ public final class Agenda {
         /** A seam that has opened for its splice. */
         SEAM,
         /** A peer at which frames have passed that entries linger for. */
-        LINGERING
+        LINGERING,
+        /** The position of a frame that this kernel sent to itself in a step that had gone on too long. */
+        POSTPONED
     }
 
     /** One piece of work. */

@@ -25,7 +25,7 @@ public enum Space {
     ARRIVALS(6),
     /** (position, 0): a frame at the gate. */
     PARKED(7),
-    /** (position, 0) or (seam, 1): the latest frame that was parked for it. */
+    /** (position, 0), (seam, 1) or (postponed position, 2): the latest frame that was parked for it. */
     OBSTACLES(8),
     /** (ticket, 0): a seam. */
     SEAMS(9),
