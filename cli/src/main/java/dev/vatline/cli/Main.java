@@ -78,6 +78,10 @@ public final class Main {
                 .toList();
         var commandLine = new CommandLine(new Main());
         (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+        commandLine
+                .getCommandSpec()
+                .usageMessage()
+                .footer("In a checkout, 'test' runs every check, and 'release' builds the archive.");
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
