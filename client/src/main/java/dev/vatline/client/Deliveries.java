@@ -73,6 +73,13 @@ final class Deliveries {
         caller.call = call.event.call();
         try {
             Export.Target target = call.export == null ? null : call.export.target;
+            if (target != null && target.object() instanceof Relay.Guest guest) {
+                guest.called(call.event.message(), outcome -> {
+                    answer(caller, call.event.call(), outcome);
+                    call.arguments.forEach(held -> scope.intake.submit(new Work.Drop(held)));
+                });
+                return;
+            }
             answer(
                     caller,
                     call.event.call(),

@@ -83,6 +83,9 @@ final class Exports {
         if (export.handle() == null && target != null) {
             byIdentity.remove(target.object(), export);
             byName.remove(export.name);
+            if (target.object() instanceof Relay.Guest guest) {
+                guest.collected();
+            }
         }
     }
 }

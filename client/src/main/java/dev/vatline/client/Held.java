@@ -24,6 +24,9 @@ final class Held implements Handle {
 
         int times;
 
+        /** Further copies that a {@link Relay} has taken, of which the kernel knows nothing. */
+        int borrowed;
+
         /** The request that must be saved before the claim is known to exist. */
         long request;
 

@@ -96,12 +96,23 @@ final class Holdings {
         giveBack(giveUp(held));
     }
 
+    /** Gives back one copy of a handle, which may be a result that has left the kernel. */
+    void drop(Held held) {
+        if (held.claim.borrowed + held.claim.times > 1) {
+            giveBack(List.of(held));
+        } else {
+            release(held);
+        }
+    }
+
     /** Gives back one copy of each handle, and gives up those that have no other. */
     void giveBack(List<Held> copies) {
         ArrayDeque<Held> remaining = new ArrayDeque<>(copies);
         for (Held held = remaining.poll(); held != null; held = remaining.poll()) {
             Held.Claim claim = held.claim;
-            if (claim.times > 1 || (claim.times == 1 && held.export != null && held.export.isPublished())) {
+            if (claim.borrowed > 0) {
+                claim.borrowed--;
+            } else if (claim.times > 1 || (claim.times == 1 && held.export != null && held.export.isPublished())) {
                 claim.times--;
                 debts.add(new Debt(new Act.Release(claim.kernelName, 1), claim.request));
             } else if (claim.times == 1) {

@@ -3,6 +3,7 @@ package dev.vatline.client;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.platform.Loop;
 import dev.vatline.runtime.host.HostDirectory;
 import dev.vatline.runtime.value.Outcomes;
 import dev.vatline.runtime.value.References;
@@ -51,7 +52,7 @@ final class Lifecycle {
     /** @param fromExportedMethod whether the caller is the exported method that is running, which it cannot wait for */
     void close(boolean fromExportedMethod) {
         CompletableFuture<Void> running = session.deliveries.stop();
-        session.onLoop(() -> environment.loop().schedule(Waits.nanos(options.patience()), this::giveUp));
+        session.onLoop(this::giveUpLater);
         var _ = (fromExportedMethod ? CompletableFuture.completedFuture(null) : running)
                 .thenRun(() -> session.onLoop(session::leave));
         boolean endedBefore = session.ended.isDone();
@@ -70,6 +71,10 @@ final class Lifecycle {
         var _ = session.deliveries.stop();
         session.scope.intake.close(Failures.CLOSED);
         session.onLoop(this::giveUp);
+    }
+
+    Loop.Timer giveUpLater() {
+        return environment.loop().schedule(Waits.nanos(options.patience()), this::giveUp);
     }
 
     private void giveUp() {

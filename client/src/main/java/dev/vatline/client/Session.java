@@ -56,6 +56,7 @@ final class Session implements Line.Owner {
     private long incarnation;
     private boolean resuming;
     private boolean attached;
+    private boolean holdsEvents;
     private boolean leaving;
     private boolean leaveSent;
     private volatile boolean lostWork;
@@ -96,6 +97,12 @@ final class Session implements Line.Owner {
         pump();
     }
 
+    /** While events are not acknowledged, the kernel sends one window of them and keeps the rest. */
+    void holdEvents(boolean isHeld) {
+        holdsEvents = isHeld;
+        flush(false);
+    }
+
     /** Whether it ended while something that the program had sent was not known to be saved. */
     boolean lostWork() {
         return lostWork;
@@ -119,7 +126,7 @@ final class Session implements Line.Owner {
             switch (work) {
                 case Draft draft -> draft.breakResults(reason.asNotRun());
                 case Work.Barrier barrier -> pass(barrier, reason);
-                case Work.Release _ -> {}
+                case Work.Release _, Work.Drop _ -> {}
             }
         }
         unbound.clear();
@@ -252,6 +259,7 @@ final class Session implements Line.Owner {
                 return ready.isDone() && binder.bind(draft);
             }
             case Work.Release(Held held) -> scope.holdings.release(held);
+            case Work.Drop(Held held) -> scope.holdings.drop(held);
             case Work.Barrier barrier -> outbox.whenSaved(failure -> pass(barrier, failure));
         }
         return true;
@@ -274,9 +282,9 @@ final class Session implements Line.Owner {
         if (!leaving && (due || scope.holdings.debtCount() >= LAZY_RELEASES)) {
             release();
         }
-        while (outbox.hasUnsent() || receipts.isOwed(due)) {
+        while (outbox.hasUnsent() || (!holdsEvents && receipts.isOwed(due))) {
             List<FromClient> packet = outbox.takePacket();
-            if (receipts.isOwed(true)) {
+            if (!holdsEvents && receipts.isOwed(true)) {
                 packet.add(receipts.acknowledge());
             }
             line.send(packet);

@@ -3,6 +3,7 @@ package dev.vatline.cli.programs;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.runtime.value.References;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,6 +6,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.cli.admin.Columns;
 import dev.vatline.client.Client;
+import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.runtime.value.References;
 import java.util.ArrayList;

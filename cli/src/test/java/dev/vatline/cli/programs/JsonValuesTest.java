@@ -8,6 +8,7 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
+import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.runtime.value.References;
 import dev.vatline.simulator.World;
 import java.math.BigDecimal;

@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.runtime.value.Packed;
 import java.util.List;
 import java.util.Optional;
 
@@ -30,6 +31,14 @@ public interface FrontDesk extends Remote {
 
     /** The kernel that has the caller's lasting session of this name. The first kernel to be asked gets it. */
     Promise<Integer> claimSession(String name);
+
+    /**
+     * Sends a vat a chain of messages, each to the result of the last, unless the caller's holder has used the key in the
+     * last day. Then the result is that of the first time. It is for callers who have no session to keep their keys.
+     *
+     * @param fingerprint of the request: a key cannot be used for two that differ
+     */
+    Promise<Object> callOnce(String key, String fingerprint, String vat, List<Packed> messages);
 
     /**
      * Checks a jar and stores it. The result comes once every kernel that runs the program has switched to it.

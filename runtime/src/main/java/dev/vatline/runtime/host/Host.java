@@ -3,6 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.runtime.value.Packed;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,6 +26,9 @@ public interface Host extends FrontDesk {
 
     /** At the shard of the session's name. */
     Promise<Integer> holdSession(String holder, String name, int kernel);
+
+    /** At the key's shard. */
+    Promise<Object> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
 
     /** At the shard of the vat that the new one goes beside. */
     Remote buildBeside(String neighbour, Order order);

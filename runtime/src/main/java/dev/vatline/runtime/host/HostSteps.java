@@ -11,6 +11,8 @@ interface HostSteps {
 
     Promise<List<ProgramInfo>> mergePrograms(List<Promise<List<ProgramInfo>>> parts);
 
+    void forgetKey(KeyedCalls.Key key);
+
     Remote registered(String name, Promise<Remote> built);
 
     Promise<Void> unregisterBuilt(String name, Reach reach);

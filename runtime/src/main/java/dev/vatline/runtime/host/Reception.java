@@ -6,6 +6,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.value.Packed;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -70,6 +71,18 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         String holder = Objects.requireNonNull(hosts().grant(), "only a client has a session")
                 .holder();
         return hosts().shardOf(name).holdSession(holder, name, hosts().ownKernel());
+    }
+
+    @Override
+    public Promise<Object> callOnce(String key, String fingerprint, String vat, List<Packed> messages) {
+        String holder = Objects.requireNonNull(hosts().grant(), "only a client has keys")
+                .holder();
+        if (key.length() > KeyedCalls.KEY_CHARS || fingerprint.length() > KeyedCalls.KEY_CHARS || messages.isEmpty()) {
+            throw new Refusal(
+                    "a keyed call needs a message, and a key of up to " + KeyedCalls.KEY_CHARS + " characters");
+        }
+        return hosts().shardOf(key)
+                .callUnlessKnown(new KeyedCalls.Key(holder, key), fingerprint, lookup(vat, ""), messages);
     }
 
     @Override

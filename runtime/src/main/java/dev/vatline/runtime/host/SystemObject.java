@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.program.Schema;
+import dev.vatline.runtime.value.Packed;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +29,8 @@ public final class SystemObject extends Reception {
     private final Table<String, byte[]> jars = table();
     private final Table<String, Installation> installed = table();
     private final Table<String, Promise<Void>> fetching = table();
+
+    private final Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
 
     private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
@@ -56,6 +59,21 @@ public final class SystemObject extends Reception {
             sessions.put(session, kernel);
         }
         return Promise.of(sessions.getOrDefault(session, kernel));
+    }
+
+    @Override
+    public Promise<Object> callUnlessKnown(
+            KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages) {
+        requireHost();
+        if (!keyedCalls.containsKey(key)) {
+            after(KeyedCalls.LIFETIME).forgetKey(key);
+        }
+        return new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages);
+    }
+
+    @Override
+    public void forgetKey(KeyedCalls.Key key) {
+        keyedCalls.remove(key);
     }
 
     @Override

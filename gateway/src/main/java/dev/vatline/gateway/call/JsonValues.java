@@ -1,4 +1,4 @@
-package dev.vatline.cli.programs;
+package dev.vatline.gateway.call;
 
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
@@ -14,32 +14,63 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Values as they are typed and printed on the command line. */
-final class JsonValues {
+/** Values as JSON: on the command line, and in HTTP requests. */
+public final class JsonValues {
     private static final String VAT_KEY = "$vat";
-    private static final JsonMapper MAPPER = JsonMapper.builder()
+
+    /** A token of two bytes can become an object of fifty, so a limit on bytes alone would not bound memory. */
+    private static final StreamReadConstraints LIMITS = StreamReadConstraints.builder()
+            .maxTokenCount(1_100_000)
+            .maxNestingDepth(220)
+            .maxStringLength(24 << 20)
+            .maxNumberLength(1300)
+            .build();
+
+    private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(LIMITS)
+                    .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+                    .build())
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
     private JsonValues() {}
 
-    static List<@Nullable Object> parse(List<String> words, Directory directory) {
+    /** Plain data. If it cannot be read, the message says why, to follow a word for what was being read. */
+    public static @Nullable Object read(byte[] json) {
+        try {
+            return MAPPER.readValue(json, Object.class);
+        } catch (JacksonException | NumberFormatException error) {
+            String why = error instanceof JacksonException known ? known.getOriginalMessage() : error.getMessage();
+            throw new IllegalArgumentException("is not JSON within the limits: " + why, error);
+        }
+    }
+
+    /** A word that is not JSON is a string. */
+    public static List<@Nullable Object> parse(List<String> words, Directory directory) {
+        return link(words.stream().map(JsonValues::parse).toList(), name -> directory.lookup(name, Remote.class));
+    }
+
+    /** Replaces each <code>{"$vat": NAME}</code> with a reference. */
+    static List<@Nullable Object> link(List<?> arguments, Function<String, Remote> lookUp) {
         List<@Nullable Object> values = new ArrayList<>();
-        for (String word : words) {
+        for (Object argument : arguments) {
             values.add(transform(
-                    parse(word),
+                    argument,
                     value ->
                             value instanceof Map<?, ?> map && map.size() == 1 && map.get(VAT_KEY) instanceof String name
-                                    ? directory.lookup(name, Remote.class)
+                                    ? lookUp.apply(name)
                                     : value));
         }
         return values;
     }
 
-    static String show(@Nullable Object result) {
+    public static String show(@Nullable Object result) {
         return MAPPER.writeValueAsString(transform(result, value -> {
             Handle handle = References.handleOf(value);
             if (handle != null) {

@@ -1,0 +1,39 @@
+package dev.vatline.cli.web;
+
+import dev.vatline.client.Client;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.LocalCluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The npm package capnweb, as it is published, against real nodes. */
+class GatewayIT {
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.start(ClusterPlan.of(3).heapMebibytes(256));
+        try (Client client = Client.connect(cluster.operatorOptions())) {
+            Player.createRing(client, 3);
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"calls", "tokens", "memory"})
+    void fromNode(String subject) throws Exception {
+        Scripts.run(cluster, "gateway/" + subject + ".test.js");
+    }
+
+    @Test
+    void fromBrowser() throws Exception {
+        Scripts.runWithBrowser(cluster, "gateway/browser.test.js");
+    }
+}

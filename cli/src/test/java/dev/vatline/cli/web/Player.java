@@ -1,0 +1,149 @@
+package dev.vatline.cli.web;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Resolver;
+import dev.vatline.client.Client;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+final class Player extends Durable<PlayerSteps> implements Playground, PlayerSteps {
+    private final List<Object> items = new ArrayList<>();
+    private final Map<String, Object> named = new HashMap<>();
+    private final String nextVat;
+    private Deferred<Object> deferred;
+    private Playground next;
+
+    Player(String nextVat) {
+        this.nextVat = nextVat;
+    }
+
+    /** Creates play-0, play-1 and so on, one on each kernel, each with the next as its neighbour. */
+    static void createRing(Client client, int kernels) {
+        for (int kernel = 0; kernel < kernels; kernel++) {
+            Blueprint player = Blueprint.of(Player.class, "play-" + (kernel + 1) % kernels);
+            client.await(client.create("play-" + kernel, Playground.class, player.onKernel(kernel)));
+        }
+    }
+
+    @Override
+    public Promise<String> name() {
+        return Promise.of(vatName());
+    }
+
+    @Override
+    public Playground next() {
+        next = next == null ? directory().lookup(nextVat, Playground.class) : next;
+        return next;
+    }
+
+    @Override
+    public Playground nextOf(Playground other) {
+        return other.next();
+    }
+
+    @Override
+    public Playground fresh() {
+        return new Player(nextVat);
+    }
+
+    @Override
+    public Promise<Object> echo(Object value) {
+        return Promise.of(value);
+    }
+
+    @Override
+    public Promise<Invoice> invoice(Invoice invoice) {
+        return Promise.of(invoice);
+    }
+
+    @Override
+    public Promise<Long> sum(long first, long second) {
+        return Promise.of(first + second);
+    }
+
+    @Override
+    public Promise<Long> twice(Promise<Long> number) {
+        return after(number).doubled(number);
+    }
+
+    @Override
+    public Promise<Long> doubled(Promise<Long> number) {
+        return Promise.of(2 * number.get());
+    }
+
+    @Override
+    public Promise<byte[]> bytes(int count) {
+        return Promise.of(new byte[count]);
+    }
+
+    @Override
+    public Promise<List<Playground>> selves(int count) {
+        return Promise.of(Collections.nCopies(count, this));
+    }
+
+    @Override
+    public Promise<Void> refuse(String why) {
+        throw new Refusal(why);
+    }
+
+    @Override
+    public Promise<Integer> add(Object item) {
+        items.add(item);
+        return Promise.of(items.size());
+    }
+
+    @Override
+    public Promise<List<Object>> items() {
+        return Promise.of(items);
+    }
+
+    @Override
+    public Promise<Integer> tell(Playground other, Object item) {
+        return other.add(item);
+    }
+
+    @Override
+    public void tellHeldThen(Playground other, Object item) {
+        other.add(held());
+        other.add(item);
+    }
+
+    @Override
+    public Promise<Object> held() {
+        return deferred().promise();
+    }
+
+    @Override
+    public void settle(Object value) {
+        deferred().resolver().resolve(value);
+    }
+
+    @Override
+    public Promise<Resolver<Object>> resolver() {
+        return Promise.of(deferred().resolver());
+    }
+
+    @Override
+    public void put(String name, Object value) {
+        named.put(name, value);
+    }
+
+    @Override
+    public Promise<Object> get(String name) {
+        return Promise.of(named.get(name));
+    }
+
+    private Deferred<Object> deferred() {
+        if (deferred == null) {
+            deferred = newPromise();
+        }
+        return deferred;
+    }
+}

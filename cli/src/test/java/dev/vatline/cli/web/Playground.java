@@ -1,0 +1,58 @@
+package dev.vatline.cli.web;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+
+/** What the JavaScript tests call. */
+interface Playground extends Remote {
+    record Invoice(BigDecimal amount, Instant due) {}
+
+    Promise<String> name();
+
+    /** The next vat of the ring. */
+    Playground next();
+
+    Playground nextOf(Playground other);
+
+    /** A new object in the same vat. */
+    Playground fresh();
+
+    Promise<Object> echo(Object value);
+
+    Promise<Invoice> invoice(Invoice invoice);
+
+    Promise<Long> sum(long first, long second);
+
+    Promise<Long> twice(Promise<Long> number);
+
+    Promise<byte[]> bytes(int count);
+
+    Promise<List<Playground>> selves(int count);
+
+    Promise<Void> refuse(String why);
+
+    /** Returns how many items it then has. */
+    Promise<Integer> add(Object item);
+
+    Promise<List<Object>> items();
+
+    Promise<Integer> tell(Playground other, Object item);
+
+    /** Adds {@link #held} to the other, and then an item. */
+    void tellHeldThen(Playground other, Object item);
+
+    /** A promise that {@link #settle} and {@link #resolver} decide. */
+    Promise<Object> held();
+
+    void settle(Object value);
+
+    Promise<Resolver<Object>> resolver();
+
+    void put(String name, Object value);
+
+    Promise<Object> get(String name);
+}

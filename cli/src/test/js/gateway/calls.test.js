@@ -1,0 +1,266 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { RpcStub, RpcTarget } from "capnweb";
+import { batch, connect, failure, openSocket, Recorder, range, session, token, until, webs } from "./cluster.js";
+
+/** @param {import("./cluster.js").Stub} vats */
+const fresh = (vats) => vats.lookup("play-0").fresh();
+
+test("values cross exactly, in both directions", async (t) => {
+  const play = fresh(session(t));
+  const value = {
+    text: 'Zoë \u{1F600} "\n',
+    numbers: [0, -1.5, 0.1, 1e300, 2 ** 53 - 1, 2n ** 53n + 1n, -(10n ** 30n), Infinity, -Infinity, NaN],
+    nested: [[], [["export", 1]], { a: null, b: true }],
+  };
+  assert.deepEqual({ ...(await play.echo(value)) }, value);
+  assert.deepEqual([...(await play.echo(Uint8Array.of(0, 255, 7, 9)))], [0, 255, 7, 9]);
+  assert.equal(await play.echo(undefined), null);
+  const invoice = await play.invoice({ amount: 12.1, due: new Date("2030-01-02T03:04:05.006Z") });
+  assert.deepEqual({ ...invoice }, { amount: 12.1, due: "2030-01-02T03:04:05.006Z" });
+});
+
+test("a value of 15 MiB crosses, and one of 17 MiB fails only its call", async (t) => {
+  const play = fresh(session(t));
+  const large = Buffer.alloc(15 << 20, "vat");
+  assert.ok(large.equals(await play.echo(large)));
+  const error = await failure(play.echo(new Uint8Array(17 << 20)));
+  assert.deepEqual([error.type, error.certainty], ["ValueTooLarge", "NOT_RUN"]);
+  assert.equal(await play.add(1), 1);
+});
+
+test("all ten hops of a chain are in the cluster before the first has a result", async (t) => {
+  const vats = session(t);
+  const play = fresh(vats);
+  const end = range(10).reduce((hop) => hop.next(), play.held());
+  const name = end.name();
+  await vats.saved();
+  play.settle(vats.lookup("play-0"));
+  assert.equal(await name, "play-1");
+});
+
+test("a batch carries a chain, and answers once its unawaited calls are saved too", async (t) => {
+  const vats = batch();
+  vats.lookup("play-2").add("from a batch");
+  const end = range(10).reduce((hop) => hop.next(), vats.lookup("play-0"));
+  const results = await Promise.all([end.name(), failure(end.refuse("no")), end.sum(end.echo(2), 3)]);
+  assert.deepEqual([results[0], results[1].type, results[2]], ["play-1", "Refusal", 5]);
+  const play = session(t).lookup("play-2");
+  await until(async () => (await play.items()).includes("from a batch"));
+});
+
+test("results, and fields of results, are arguments and targets before they exist", async (t) => {
+  const play = fresh(session(t));
+  const pair = play.echo({ sizes: [3, 4], owner: play });
+  assert.equal(await pair.owner.sum(pair.sizes[1], play.sum(1, 2)), 7);
+  assert.equal(await pair.sizes[0], 3);
+  assert.equal(await pair.missing, null);
+});
+
+test("a call that waits for an argument holds back its own reference, and no other", async (t) => {
+  const vats = session(t);
+  const [gate, log, other] = await Promise.all([fresh(vats), fresh(vats), fresh(vats)]);
+  log.add(gate.held());
+  log.add("second");
+  const third = other.tell(log, "third");
+  assert.equal(await other.echo("passes"), "passes");
+  gate.settle("first");
+  await third;
+  assert.deepEqual([...(await log.items())], ["first", "second", "third"]);
+});
+
+test("order holds when a promise resolves while a call on it is waiting", async (t) => {
+  const vats = session(t);
+  const gate = await fresh(vats);
+  const promised = fresh(vats);
+  promised.add(gate.held());
+  const resolved = await promised;
+  const second = resolved.add("second");
+  gate.settle("first");
+  await second;
+  assert.deepEqual([...(await resolved.items())], ["first", "second"]);
+});
+
+test("promise() passes a result without waiting for it", async (t) => {
+  const vats = session(t);
+  const play = fresh(vats);
+  const doubled = play.twice(vats.promise(play.held()));
+  play.settle(21);
+  assert.equal(await doubled, 42);
+  const failed = play.refuse("no");
+  await play.add(0);
+  assert.equal((await failure(play.twice(vats.promise(failed)))).certainty, "THREW");
+});
+
+test("thousands of calls that wait for arguments keep their order", async (t) => {
+  const vats = session(t);
+  const [play, log] = [fresh(vats), fresh(vats)];
+  for (const number of range(3000)) {
+    log.add(number % 3 ? number : play.echo(number));
+  }
+  assert.deepEqual([...(await log.items())], range(3000));
+});
+
+test("order holds when a result resolves to the caller's own object", async (t) => {
+  const play = fresh(session(t));
+  const recorder = new Recorder();
+  const promised = play.echo(recorder);
+  const early = range(100).map((number) => promised.add(number));
+  const resolved = await promised;
+  await Promise.all([...range(100).map((number) => resolved.add(100 + number)), ...early]);
+  assert.deepEqual(recorder.seen, range(200));
+});
+
+test("a vat's calls reach JavaScript in order, also when one carries a promise", async (t) => {
+  const play = fresh(session(t));
+  const recorder = new Recorder();
+  await play.tellHeldThen(recorder, "second");
+  play.settle("first");
+  await until(() => recorder.seen.length === 2);
+  assert.deepEqual(recorder.seen, ["first", "second"]);
+});
+
+test("JavaScript answers a vat with values, errors and references", async (t) => {
+  const play = fresh(session(t));
+  const inner = new Recorder();
+  class Maker extends RpcTarget {
+    async next() {
+      return inner;
+    }
+  }
+  assert.equal(await play.tell(new Recorder(), "x"), 1);
+  assert.equal(await play.nextOf(new Maker()).add("pipelined"), 1);
+  assert.deepEqual(inner.seen, ["pipelined"]);
+  const error = await failure(play.echo(inner).fail());
+  assert.deepEqual([error.type, error.message, error.certainty], ["RangeError", "too far", "THREW"]);
+});
+
+test("one session calls another's object, until that session ends", async (t) => {
+  const socket = openSocket(token, webs[1]);
+  const recorder = new Recorder();
+  await connect(socket).lookup("play-1").put("guest", recorder);
+  const guest = session(t).lookup("play-1").get("guest");
+  assert.equal(await guest.add("hello"), 1);
+  socket.close();
+  assert.equal((await failure(guest.add("again"))).type, "VatEnded");
+});
+
+test("a promise of JavaScript's own is an argument, and a resolver is an object", async (t) => {
+  const play = fresh(session(t));
+  /** @type {import("./cluster.js").Stub} */
+  const local = new RpcStub(new Recorder());
+  assert.equal(await play.sum(local.add("x"), 1), 2);
+  const held = play.held();
+  play.resolver().resolve("decided");
+  assert.equal(await held, "decided");
+});
+
+test("an object is released when the cluster lets go of it, and not before", async (t) => {
+  const play = await fresh(session(t));
+  const [kept, passing] = [new Recorder(), new Recorder()];
+  await play.add(kept);
+  await play.tell(passing, 1);
+  await until(() => passing.isDisposed);
+  assert.equal(kept.isDisposed, false);
+  play[Symbol.dispose]();
+  await until(() => kept.isDisposed);
+});
+
+test("errors say what happened, and reach pipelined calls", async (t) => {
+  const vats = session(t);
+  const play = fresh(vats);
+  const refused = play.refuse("not today");
+  const outcomes = await Promise.all(
+    [
+      refused.add(1),
+      play.add(refused),
+      refused,
+      play.nothing(),
+      play.sum("a", 1),
+      play.echo(1).add(1),
+      vats.lookup("nobody"),
+      vats.nothing(),
+    ].map(failure),
+  );
+  assert.deepEqual(
+    outcomes.map((error) => `${error.type} ${error.certainty}`),
+    [
+      "Refusal NOT_RUN",
+      "Refusal NOT_RUN",
+      "Refusal THREW",
+      "UnknownMethod NOT_RUN",
+      "WrongType NOT_RUN",
+      "NotCallable NOT_RUN",
+      "NoSuchVat THREW",
+      "UnknownMethod NOT_RUN",
+    ],
+  );
+  assert.equal(outcomes[2].message, "not today");
+  assert.ok(outcomes[2] instanceof Error);
+});
+
+test("unsupported features are refused by name, and the session goes on", async (t) => {
+  const play = fresh(session(t));
+  const awaited = play.echo(1);
+  await awaited;
+  /** @type {[PromiseLike<unknown>, RegExp][]} */
+  const refusals = [
+    [play.items().map((/** @type {unknown} */ item) => play.add(item)), /\.map\(\)/],
+    [play.echo(new Blob(["x"])), /Blob/],
+    [play.echo(new Blob(["x"]).stream()), /ReadableStream/],
+    [play.echo(new WritableStream()), /WritableStream/],
+    [play.echo(new Request("https://localhost/")), /Request/],
+    [play.echo(new Response()), /Response/],
+    [play.echo(new Headers()), /Headers/],
+    [play.echo(new URL("https://localhost/")), /URL/],
+    [play.echo(new Float64Array(1)), /Float64Array/],
+    [play.size, /property "size"/],
+    [play.echo({ valueOf: 1 }), /"valueOf"/],
+    [play.echo(awaited), /pass its value/],
+    [batch().lookup("play-0").echo(new Recorder()), /HTTP batch/],
+  ];
+  const errors = await Promise.all(refusals.map(([promise]) => failure(promise)));
+  for (const [index, error] of errors.entries()) {
+    assert.match(error.message, refusals[index][1]);
+  }
+  assert.equal(await play.add(1), 1);
+});
+
+test("calls that were sent before the socket closed still run", async (t) => {
+  const socket = openSocket();
+  const vats = connect(socket);
+  const log = fresh(vats);
+  await vats.lookup("play-1").put("closing", log);
+  for (const number of range(500)) {
+    log.add(vats.lookup("play-2").echo(number));
+  }
+  socket.close();
+  const same = session(t).lookup("play-1").get("closing");
+  await until(async () => (await same.items()).length === 500);
+  assert.deepEqual([...(await same.items())], range(500));
+});
+
+test("trace takes a traceparent, and nothing else", async (t) => {
+  const vats = session(t);
+  await vats.trace("00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01");
+  assert.equal(await fresh(vats).add(1), 1);
+  assert.equal((await failure(vats.trace("00-x"))).type, "WrongType");
+});
+
+test("a message that breaks the protocol ends its session with the reason", async () => {
+  const messages = [
+    "{",
+    "[]",
+    '["pull",7]',
+    '["push",["what"]]',
+    '["resolve",1,1]',
+    "[".repeat(999),
+    "1".repeat(25 << 20),
+  ];
+  for (const message of messages) {
+    const socket = openSocket();
+    socket.onopen = () => socket.send(message);
+    const answer = await new Promise((resolve) => socket.addEventListener("message", (event) => resolve(event.data)));
+    assert.match(answer, /^\["abort",.*BadMessage/);
+  }
+});

@@ -1,0 +1,51 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { failure, openSocket, range, session } from "./cluster.js";
+
+// Each of these asks for more than the node's whole heap, or for more than a session may hold.
+
+test("results that are never awaited are forgotten, and references are not", async (t) => {
+  const vats = session(t);
+  const play = vats.lookup("play-0").fresh();
+  const first = play.bytes(1 << 20);
+  for (const _ of range(300)) {
+    play.bytes(1 << 20);
+  }
+  const last = play.bytes(3);
+  assert.equal(await play.add(1), 1);
+  assert.equal((await failure(first)).type, "ResultGone");
+  assert.equal((await last).length, 3);
+});
+
+test("results wait in the cluster for a caller who is slow to read", async (t) => {
+  const socket = openSocket();
+  const play = await session(t, socket).lookup("play-0").fresh();
+  const flow = /** @type {import("ws").WebSocket} */ (/** @type {unknown} */ (socket));
+  const sizes = range(150).map(() => play.bytes(1 << 20).then((/** @type {Uint8Array} */ bytes) => bytes.length));
+  flow.pause();
+  await new Promise((resolve) => setTimeout(resolve, 1500));
+  flow.resume();
+  assert.deepEqual(new Set(await Promise.all(sizes)), new Set([1 << 20]));
+});
+
+test("a session that hoards references is cut by name, and others go on", async (t) => {
+  const vats = session(t);
+  const play = await vats.lookup("play-0").fresh();
+  const hoard = async () => {
+    for (;;) {
+      await play.selves(5000);
+    }
+  };
+  const error = await failure(hoard());
+  assert.equal(error.type, "ConnectionCut");
+  assert.match(error.message, /dispose/);
+  assert.equal(await session(t).lookup("play-0").name(), "play-0");
+});
+
+test("a session that disposes of its references can take any number", async (t) => {
+  const play = await session(t).lookup("play-0").fresh();
+  for (const _ of range(15)) {
+    (await play.selves(5000))[Symbol.dispose]();
+  }
+  assert.equal(await play.add(1), 1);
+});

@@ -1,0 +1,148 @@
+package dev.vatline.client;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Remote;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import dev.vatline.runtime.host.FrontDesk;
+import dev.vatline.runtime.host.HostDirectory;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.RemoteType;
+import dev.vatline.runtime.value.Scope;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client for a program that speaks for somebody else, such as a gateway. It knows no interfaces, never blocks, and is
+ * used only on its loop. References are counted and not collected: the result of a call comes with one copy, which holds
+ * the references inside its value, and {@link #keep} takes another.
+ */
+public final class Relay {
+    /** An object of the party that the relay speaks for. */
+    public interface Guest extends Remote {
+        /** Calls come in order. The references in a message are held until it has been answered. */
+        void called(Value message, Consumer<Outcome> answer);
+
+        /** Nothing in the cluster refers to it any more. It must not use the relay before it returns. */
+        void collected();
+    }
+
+    private final Loop loop;
+    private final Session session;
+    private final Lifecycle lifecycle;
+    private final HostDirectory directory;
+
+    /** It can be used at once, while it connects. It ends if it has no session within its patience. */
+    public Relay(ClientOptions options, Loop loop, Dialer dialer, RandomGenerator random) {
+        var environment = new Environment(loop, dialer, random, new LoopThreads(loop, _ -> {}));
+        this.loop = loop;
+        session = new Session(options, environment);
+        lifecycle = new Lifecycle(options, environment, session);
+        directory = new HostDirectory(session.scope, 0, "");
+        lifecycle.start();
+        lifecycle.limitStart();
+    }
+
+    /** Null for a header that is missing or malformed, which the W3C asks receivers to ignore. */
+    public static @Nullable Trace trace(@Nullable String traceparent) {
+        try {
+            return traceparent == null ? null : TraceParent.parse(traceparent);
+        } catch (IllegalArgumentException _) {
+            return null;
+        }
+    }
+
+    public Scope scope() {
+        return session.scope;
+    }
+
+    public FrontDesk frontDesk() {
+        return directory.frontDesk();
+    }
+
+    /** As {@link Client#together}. */
+    public <T extends @Nullable Object> T together(Supplier<T> block) {
+        return new Blocks(session.scope).run(null, block);
+    }
+
+    /** As {@link Client#traced}. */
+    public <T extends @Nullable Object> T traced(@Nullable Trace trace, Supplier<T> block) {
+        Caller caller = session.scope.caller();
+        caller.trace = trace;
+        try {
+            return block.get();
+        } finally {
+            caller.trace = null;
+        }
+    }
+
+    /** It comes with one copy. */
+    public Handle export(Guest guest) {
+        return session.scope.export(new Export.Target(guest, RemoteType.of(Remote.class)));
+    }
+
+    public void keep(Handle handle) {
+        session.scope.own(handle).claim.borrowed++;
+    }
+
+    /** Gives back one copy. Calls that were sent still run. */
+    public void drop(Handle handle) {
+        session.scope.intake.submit(new Work.Drop(session.scope.own(handle)));
+    }
+
+    /** Runs a task on the loop once a promise has settled. Tasks run in the order in which their promises did. */
+    public void whenSettled(Handle promise, Runnable task) {
+        later(session.scope.own(promise).whenSettled(), task);
+    }
+
+    /** Whether more may be sent. If not, the task runs once more may. */
+    public boolean hasRoom(Runnable task) {
+        CompletableFuture<Void> room = session.scope.intake.room();
+        if (room != null) {
+            later(room, task);
+        }
+        return room == null;
+    }
+
+    /** Has the cluster keep further results and calls, beyond the few megabytes that are under way. */
+    public void holdBack(boolean isHeld) {
+        session.onLoop(() -> session.holdEvents(isHeld));
+    }
+
+    /** Tells when all that was sent is saved or refused: with null, or with why the session ended first. */
+    public void whenSaved(Consumer<@Nullable Failure> then) {
+        var barrier = new Work.Barrier(new Caller(), new CompletableFuture<>());
+        Outcome.Failure closed = session.scope.intake.submit(barrier);
+        if (closed != null) {
+            barrier.saved().completeExceptionally(Outcomes.toFailure(closed));
+        }
+        var _ = barrier.saved().whenComplete((_, failure) -> loop.execute(() -> then.accept((Failure) failure)));
+    }
+
+    /** As {@link Client#ended}. The tasks of the promises that the end broke run first. */
+    public void whenEnded(Consumer<Failure> then) {
+        later(session.ended, () -> then.accept(Outcomes.toFailure(session.ended.join())));
+    }
+
+    /** Ends the session once all that was sent is saved. */
+    public void close() {
+        session.onLoop(() -> {
+            var _ = session.deliveries.stop();
+            Loop.Timer patience = lifecycle.giveUpLater();
+            var _ = session.ended.thenRun(patience::cancel);
+            session.holdEvents(false);
+            session.leave();
+        });
+    }
+
+    private void later(CompletableFuture<?> event, Runnable task) {
+        var _ = event.thenRun(() -> loop.execute(task));
+    }
+}

@@ -1,0 +1,155 @@
+package dev.vatline.gateway.capnweb;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
+import dev.vatline.client.Relay;
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.ValueException;
+import dev.vatline.runtime.value.Values;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out what JavaScript pushes: calls on references, on resolvers and on the main object, and reads of fields. */
+final class Calls {
+    private final Relay relay;
+    private final Slots slots;
+    private final Guests guests;
+    private final Dispatcher dispatcher;
+    private @Nullable Trace trace;
+
+    Calls(Relay relay, Slots slots, Guests guests, Dispatcher dispatcher, @Nullable Trace trace) {
+        this.relay = relay;
+        this.slots = slots;
+        this.guests = guests;
+        this.dispatcher = dispatcher;
+        this.trace = trace;
+    }
+
+    void push(@Nullable Object json, Slot result) {
+        var reading = new Reading(slots, guests);
+        try {
+            if (json instanceof List<?> form && form.size() == 4 && "pipeline".equals(form.getFirst())) {
+                call(reading, Reading.id(form, 1), Reading.list(form, 2), reading.items(Reading.list(form, 3)), result);
+            } else {
+                hold(result, reading.finish(reading.value(json)));
+            }
+        } catch (Failure | ValueException refusal) {
+            slots.fail(result, Problems.notSent(refusal));
+        }
+    }
+
+    private void call(Reading reading, long id, List<?> path, List<@Nullable Object> arguments, Slot result) {
+        String method = path.isEmpty() ? "" : String.valueOf(path.getLast());
+        if (path.isEmpty()) {
+            reading.refuse(Problems.unsupported("calling an object as a function: call one of its methods"));
+        }
+        if (id == 0) {
+            callMain(path.size() == 1 ? method : path.toString(), reading.finish(arguments), arguments, result);
+            return;
+        }
+        Slot.Path target = reading.path(id, path.subList(0, Math.max(0, path.size() - 1)));
+        Trace traced = trace;
+        dispatcher.submit(target, reading.finish(arguments), new Dispatcher.Action() {
+            @Override
+            public void run(@Nullable Object object, @Nullable Object values) {
+                send(object, method, (List<?>) Objects.requireNonNull(values), traced, result);
+            }
+
+            @Override
+            public void refuse(Failure cause) {
+                slots.fail(result, Problems.notSent(cause));
+            }
+        });
+    }
+
+    @SuppressWarnings("unchecked") // Plain data has no types to check.
+    private void send(@Nullable Object target, String method, List<?> arguments, @Nullable Trace traced, Slot result) {
+        if (target instanceof Remote reference && References.handleOf(reference) != null) {
+            follow(result, relay.traced(traced, () -> References.call(reference, method, arguments)));
+        } else if (target instanceof Resolver<?> resolver) {
+            Object value = arguments.isEmpty() ? null : arguments.getFirst();
+            switch (method) {
+                case "resolve" -> ((Resolver<Object>) resolver).resolve(value == null ? Promise.done() : value);
+                case "reject" -> resolver.reject(Guests.thrown(value));
+                default -> throw unknownMethod("a resolver", method, "resolve and reject");
+            }
+            nothing(result);
+        } else {
+            throw Problems.notCallable("the target of the call is not an object");
+        }
+    }
+
+    private void callMain(String method, Expression whole, List<@Nullable Object> arguments, Slot result) {
+        Object first = arguments.isEmpty() ? null : arguments.getFirst();
+        switch (method) {
+            case "lookup" -> lookUp(whole, result);
+            case "promise" -> {
+                result.isPassable = true;
+                hold(result, new Expression(first, whole.mentioned(), true, whole.bytes()));
+            }
+            case "trace" -> {
+                slots.letGo(whole.mentioned());
+                trace = first instanceof String header ? Relay.trace(header) : null;
+                if (first != null && trace == null) {
+                    throw Problems.notRun("WrongType", "trace takes a W3C traceparent, or null");
+                }
+                nothing(result);
+            }
+            case "saved" -> {
+                slots.letGo(whole.mentioned());
+                dispatcher.whenSent(() -> relay.whenSaved(failure -> {
+                    if (failure == null) {
+                        nothing(result);
+                    } else {
+                        slots.fail(result, failure);
+                    }
+                }));
+            }
+            default -> {
+                slots.letGo(whole.mentioned());
+                throw unknownMethod("the main object", method, "lookup, promise, saved and trace");
+            }
+        }
+    }
+
+    private void lookUp(Expression name, Slot result) {
+        result.isPassable = true;
+        Trace traced = trace;
+        dispatcher.submit(null, name, new Dispatcher.Action() {
+            @Override
+            public void run(@Nullable Object none, @Nullable Object arguments) {
+                if (!(arguments instanceof List<?> list && list.size() == 1 && list.getFirst() instanceof String vat)) {
+                    throw Problems.notRun("WrongType", "lookup takes a vat's name");
+                }
+                follow(result, relay.traced(traced, () -> relay.frontDesk().lookup(vat, "")));
+            }
+
+            @Override
+            public void refuse(Failure cause) {
+                slots.fail(result, Problems.notSent(cause));
+            }
+        });
+    }
+
+    private void follow(Slot result, Remote promise) {
+        slots.follow(result, Objects.requireNonNull(References.handleOf(promise)));
+    }
+
+    private void hold(Slot result, Expression expression) {
+        slots.decide(result, new Slot.Written(expression.value(), expression.mentioned()), expression.bytes());
+    }
+
+    private void nothing(Slot result) {
+        slots.decide(result, new Slot.Copied(Value.EMPTY), 0);
+        slots.mayForget(result);
+    }
+
+    private static Failure unknownMethod(String owner, String method, String known) {
+        return Problems.notRun("UnknownMethod", owner + " has no method " + Values.quote(method) + "; it has " + known);
+    }
+}

@@ -1,0 +1,209 @@
+package dev.vatline.gateway.capnweb;
+
+import java.nio.file.Path;
+import dev.vatline.api.Failure;
+import dev.vatline.client.Relay;
+import dev.vatline.gateway.session.Budget;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.platform.Loop;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Scope;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends JavaScript's calls into the cluster in E-order. Most go at once, also when their target is a promise. A call
+ * waits here if it needs a value: an argument that is a promise, or a target that is a field of a result. Later calls
+ * that use or pass the same reference then wait behind it, and all others go past.
+ */
+final class Dispatcher {
+    /** Past this many waiting calls, no more messages are read. */
+    private static final int MOST_WAITING = 1024;
+
+    /** Something to do with a target and arguments, once they are known. */
+    interface Action {
+        /** What it throws is given to {@link #refuse}. */
+        void run(@Nullable Object target, @Nullable Object arguments);
+
+        void refuse(Failure cause);
+    }
+
+    private static final class Step {
+        final Slot.@Nullable Path targetPath;
+        final Expression arguments;
+        final Action action;
+
+        @Nullable
+        Object target;
+
+        @Nullable
+        Object values;
+
+        Set<Handle> passed = Set.of();
+        boolean hasTarget;
+        boolean hasValues;
+        boolean awaitsTarget;
+        boolean awaitsValues;
+
+        Step(Slot.@Nullable Path targetPath, Expression arguments, Action action) {
+            this.targetPath = targetPath;
+            this.arguments = arguments;
+            this.action = action;
+            hasTarget = targetPath == null;
+        }
+    }
+
+    private final Relay relay;
+    private final Loop loop;
+    private final Slots slots;
+    private final Budget.Share share;
+    private final Runnable changed;
+    private final SequencedSet<Step> waiting = new LinkedHashSet<>();
+    private final Map<Step, List<Runnable>> barriers = new LinkedHashMap<>();
+    private boolean isScheduled;
+
+    /** @param changed hears that waiting calls have gone */
+    Dispatcher(Relay relay, Loop loop, Slots slots, Budget.Share share, Runnable changed) {
+        this.relay = relay;
+        this.loop = loop;
+        this.slots = slots;
+        this.share = share;
+        this.changed = changed;
+    }
+
+    /** It takes over the uses of the slots that the arguments mention, which include the target's. */
+    void submit(Slot.@Nullable Path target, Expression arguments, Action action) {
+        Step step = new Step(target, arguments, action);
+        if (waiting.isEmpty() && attempt(step, Set.of())) {
+            return;
+        }
+        waiting.add(step);
+        share.add(arguments.bytes());
+        schedule();
+    }
+
+    /** Runs a task once every call that has been submitted is sent. */
+    void whenSent(Runnable task) {
+        if (waiting.isEmpty()) {
+            task.run();
+        } else {
+            barriers.computeIfAbsent(waiting.getLast(), _ -> new ArrayList<>()).add(task);
+        }
+    }
+
+    boolean isFull() {
+        return waiting.size() >= MOST_WAITING;
+    }
+
+    void refuseAll(Failure cause) {
+        List<Step> steps = List.copyOf(waiting);
+        waiting.clear();
+        for (Step step : steps) {
+            step.action.refuse(cause);
+            slots.letGo(step.arguments.mentioned());
+        }
+        schedule();
+    }
+
+    private void schedule() {
+        if (!isScheduled) {
+            isScheduled = true;
+            loop.execute(this::scan);
+        }
+    }
+
+    private void scan() {
+        isScheduled = false;
+        Set<Handle> blocked = new HashSet<>();
+        List<Runnable> due = new ArrayList<>();
+        Step lastKept = null;
+        for (Step step : List.copyOf(waiting)) {
+            if (attempt(step, blocked)) {
+                waiting.remove(step);
+                share.add(-step.arguments.bytes());
+                List<Runnable> tasks = barriers.remove(step);
+                if (tasks != null) {
+                    (lastKept == null ? due : barriers.computeIfAbsent(lastKept, _ -> new ArrayList<>())).addAll(tasks);
+                }
+            } else {
+                lastKept = step;
+                Handle target = References.handleOf(step.target);
+                if (target != null) {
+                    blocked.add(resolved(target));
+                }
+            }
+        }
+        if (waiting.isEmpty()) {
+            barriers.values().forEach(due::addAll);
+            barriers.clear();
+        }
+        due.forEach(Runnable::run);
+        changed.run();
+    }
+
+    /** Returns whether the step is over. */
+    private boolean attempt(Step step, Set<Handle> blocked) {
+        try {
+            evaluate(step);
+            if (!step.hasTarget || !step.hasValues || (!blocked.isEmpty() && isBehind(step, blocked))) {
+                return false;
+            }
+            step.action.run(step.target, step.values);
+        } catch (RuntimeException failure) {
+            step.action.refuse(Problems.notShown(failure));
+        }
+        slots.letGo(step.arguments.mentioned());
+        return true;
+    }
+
+    /** A target is looked for in every scan: a later call must never find it before an earlier one has. */
+    private void evaluate(Step step) {
+        if (!step.hasTarget) {
+            var evaluation = new Evaluation(relay, true);
+            step.target = evaluation.target(Objects.requireNonNull(step.targetPath));
+            step.hasTarget = evaluation.isComplete();
+            if (!step.hasTarget && !step.awaitsTarget) {
+                step.awaitsTarget = true;
+                evaluation.whenWorthRepeating(() -> {
+                    step.awaitsTarget = false;
+                    schedule();
+                });
+            }
+        }
+        if (!step.hasValues && step.arguments.value() instanceof List<?> plain && !step.arguments.hasPaths()) {
+            step.values = plain;
+            step.hasValues = true;
+        } else if (!step.hasValues && !step.awaitsValues) {
+            var evaluation = new Evaluation(relay, true);
+            step.values = evaluation.whole(step.arguments.value());
+            step.hasValues = evaluation.isComplete();
+            step.awaitsValues = !step.hasValues;
+            step.passed = evaluation.references();
+            evaluation.whenWorthRepeating(() -> {
+                step.awaitsValues = false;
+                schedule();
+            });
+        }
+    }
+
+    private boolean isBehind(Step step, Set<Handle> blocked) {
+        Handle target = References.handleOf(step.target);
+        return (target != null && blocked.contains(resolved(target)))
+                || step.passed.stream().anyMatch(passed -> blocked.contains(resolved(passed)));
+    }
+
+    /** JavaScript may know a promise and its object under two ids. */
+    private Handle resolved(Handle handle) {
+        Scope scope = relay.scope();
+        return scope.outcome(handle) instanceof Outcome.Reference(long name) ? scope.handle(name) : handle;
+    }
+}

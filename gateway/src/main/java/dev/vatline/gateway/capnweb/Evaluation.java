@@ -1,0 +1,213 @@
+package dev.vatline.gateway.capnweb;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Relay;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Scalar;
+import dev.vatline.runtime.value.Values;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to find what an expression stands for now. Where a part is not known yet it gives {@link #UNKNOWN} and
+ * notes what to wait for. A part that has failed is thrown.
+ */
+final class Evaluation {
+    static final Object UNKNOWN = new Object();
+
+    private static final int MOST_DEPTH = 100;
+
+    private final Relay relay;
+    private final boolean passesPromises;
+    private final List<Consumer<Runnable>> waits = new ArrayList<>(0);
+    private final Set<Handle> references = new HashSet<>();
+
+    /** Promises can share their values, so without this a small result could unfold without end. */
+    private @Nullable Map<Handle, @Nullable Object> unfolded;
+
+    /** @param passesPromises whether the value goes to the cluster, which can take a promise in place of its value */
+    Evaluation(Relay relay, boolean passesPromises) {
+        this.relay = relay;
+        this.passesPromises = passesPromises;
+    }
+
+    /** Gives the whole value to {@code then}, or a failure to {@code otherwise}, as soon as either is known. */
+    static void whenKnown(
+            Relay relay, @Nullable Object expression, Consumer<@Nullable Object> then, Consumer<Failure> otherwise) {
+        var evaluation = new Evaluation(relay, false);
+        Object value;
+        try {
+            value = evaluation.whole(expression);
+        } catch (RuntimeException failure) {
+            otherwise.accept(Problems.notShown(failure));
+            return;
+        }
+        if (evaluation.isComplete()) {
+            then.accept(value);
+        } else {
+            evaluation.whenWorthRepeating(() -> whenKnown(relay, expression, then, otherwise));
+        }
+    }
+
+    boolean isComplete() {
+        return waits.isEmpty();
+    }
+
+    /** Those in the whole value, if it goes to the cluster. */
+    Set<Handle> references() {
+        return references;
+    }
+
+    void whenWorthRepeating(Runnable task) {
+        int[] left = {waits.size()};
+        waits.forEach(wait -> wait.accept(() -> {
+            if (--left[0] == 0) {
+                task.run();
+            }
+        }));
+    }
+
+    /** The value with every promise in it replaced by what it resolved to. */
+    @Nullable
+    Object whole(@Nullable Object expression) {
+        return whole(expression, 0);
+    }
+
+    /** What a call on the expression goes to. That may be a promise, for which it does not wait. */
+    @Nullable
+    Object target(Object expression) {
+        return locate(expression, 0);
+    }
+
+    private @Nullable Object whole(@Nullable Object expression, int depth) {
+        boolean isPassed = passesPromises
+                && expression instanceof Slot.Path path
+                && path.slot().isPassable
+                && path.steps().isEmpty();
+        Object found =
+                isPassed ? promise((Slot.Path) Objects.requireNonNull(expression), depth) : locate(expression, depth);
+        if (isPassed && References.handleOf(found) != null) {
+            return parts(found, depth);
+        }
+        Handle handle = References.handleOf(found);
+        if (handle == null || !Names.isPromise(handle.name())) {
+            return parts(open(found), depth);
+        }
+        if (unfolded != null && unfolded.containsKey(handle)) {
+            return unfolded.get(handle);
+        }
+        Object value = parts(open(found), depth);
+        if (depth > 0) {
+            unfolded = unfolded == null ? new HashMap<>() : unfolded;
+            unfolded.put(handle, value);
+        }
+        return value;
+    }
+
+    /** A promise is passed whether it fails before the call is sent or after. */
+    private @Nullable Object promise(Slot.Path path, int depth) {
+        try {
+            return locate(path, depth);
+        } catch (Failure failure) {
+            Slot slot = path.slot();
+            if (slot.broken == null) {
+                slot.broken = relay.scope().broken(Outcomes.rejection(failure, Problems.ORIGIN));
+            }
+            return reference(slot.broken);
+        }
+    }
+
+    private @Nullable Object parts(@Nullable Object value, int depth) {
+        if (value instanceof List<?> items) {
+            List<@Nullable Object> known = new ArrayList<>(items.size());
+            items.forEach(item -> known.add(isSimple(item) ? item : whole(item, depth + 1)));
+            return known;
+        }
+        if (value instanceof Map<?, ?> fields) {
+            Map<Object, @Nullable Object> known = LinkedHashMap.newLinkedHashMap(fields.size());
+            fields.forEach((name, field) -> known.put(name, isSimple(field) ? field : whole(field, depth + 1)));
+            return known;
+        }
+        Handle handle = References.handleOf(value);
+        if (handle != null && passesPromises) {
+            references.add(handle);
+        }
+        return value;
+    }
+
+    private static boolean isSimple(@Nullable Object value) {
+        return value == null || value instanceof String || value instanceof Number || value instanceof Boolean;
+    }
+
+    /** Follows a path, and leaves a promise at its end as it is. */
+    private @Nullable Object locate(@Nullable Object expression, int depth) {
+        if (depth > MOST_DEPTH) {
+            throw Problems.unknown(
+                    "ValueTooDeep", "a value is nested more than " + MOST_DEPTH + " deep, or contains itself");
+        }
+        if (!(expression instanceof Slot.Path(Slot slot, List<?> steps))) {
+            return expression;
+        }
+        Object value = switch (slot.state) {
+            case Slot.Undecided _ -> await(slot::whenDecided);
+            case Slot.Holding(Handle handle) -> reference(handle);
+            case Slot.Copied(Value data) -> Values.decode(data, Scalar.ANY, relay.scope());
+            case Slot.Failed(Failure failure) -> throw failure;
+            case Slot.Written written -> locate(written.value(), depth + 1);
+        };
+        for (Object step : steps) {
+            value = locate(part(open(value), step), depth + 1);
+        }
+        return value;
+    }
+
+    /** What a promise resolved to. */
+    private @Nullable Object open(@Nullable Object value) {
+        Handle handle = References.handleOf(value);
+        if (!(value instanceof Promise<?> promise) || (handle != null && !Names.isPromise(handle.name()))) {
+            return value;
+        }
+        return handle == null || promise.isSettled()
+                ? open(promise.get())
+                : await(task -> relay.whenSettled(handle, task));
+    }
+
+    private static @Nullable Object part(@Nullable Object value, Object step) {
+        String name = step.toString();
+        if (UNKNOWN.equals(value)) {
+            return UNKNOWN;
+        } else if (value instanceof Map<?, ?> fields) {
+            return fields.get(name);
+        } else if (value instanceof List<?> items) {
+            boolean isThere = name.matches("0|[1-9][0-9]{0,8}") && Integer.parseInt(name) < items.size();
+            return isThere ? items.get(Integer.parseInt(name)) : null;
+        } else if (References.handleOf(value) != null) {
+            throw Problems.unsupported("reading the property " + Values.quote(name) + " of an object: call a method");
+        }
+        throw Problems.notRun("TypeError", "a value that has no parts has no property " + Values.quote(name));
+    }
+
+    private static Object reference(Handle handle) {
+        return Names.kind(handle.name()) == Names.Kind.RESOLVER
+                ? References.resolver(handle)
+                : References.promise(handle, Scalar.ANY);
+    }
+
+    private Object await(Consumer<Runnable> wait) {
+        waits.add(wait);
+        return UNKNOWN;
+    }
+}

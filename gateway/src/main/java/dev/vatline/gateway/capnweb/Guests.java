@@ -1,0 +1,223 @@
+package dev.vatline.gateway.capnweb;
+
+import dev.vatline.api.Failure;
+import dev.vatline.client.Relay;
+import dev.vatline.gateway.session.Budget;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.platform.Loop;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.Scalar;
+import dev.vatline.runtime.value.ValueException;
+import dev.vatline.runtime.value.Values;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** JavaScript's own objects and promises, and the calls that vats make on them. */
+final class Guests {
+    private final Relay relay;
+    private final Loop loop;
+    private final Slots slots;
+    private final Dispatcher dispatcher;
+    private final Outlet outlet;
+    private final Budget.Share share;
+    private final boolean isTwoWay;
+
+    /** What JavaScript has yet to decide: our calls under positive ids, and its promises under negative ones. */
+    private final Map<Long, Slot> undecided = new HashMap<>();
+
+    private long lastCall;
+
+    Guests(
+            Relay relay,
+            Loop loop,
+            Slots slots,
+            Dispatcher dispatcher,
+            Outlet outlet,
+            Budget.Share share,
+            boolean isTwoWay) {
+        this.relay = relay;
+        this.loop = loop;
+        this.slots = slots;
+        this.dispatcher = dispatcher;
+        this.outlet = outlet;
+        this.share = share;
+        this.isTwoWay = isTwoWay;
+    }
+
+    /** A slot with one use. Null if the other side cannot be called. */
+    @Nullable
+    Slot object(long id) {
+        if (!isTwoWay) {
+            return null;
+        }
+        share.add(2 * Slot.HANDLE_BYTES);
+        Slot slot = slots.make();
+        slots.decide(slot, new Slot.Holding(relay.export(new Guest(id))), 0);
+        return slot;
+    }
+
+    /** As {@link #object}. */
+    @Nullable
+    Slot promise(long id) {
+        if (id >= 0 || undecided.containsKey(id)) {
+            throw new Problems.Breach("a promise needs a new, negative id");
+        }
+        return isTwoWay ? await(id) : null;
+    }
+
+    void dismiss(long id) {
+        outlet.inTurn(() -> outlet.send(Writing.numbers("release", id, 1)));
+    }
+
+    /** Takes a {@code resolve} or a {@code reject}. */
+    void decided(long id, boolean isRejected, @Nullable Object json) {
+        Slot slot = undecided.remove(id);
+        if (slot == null && !isTwoWay) {
+            return;
+        } else if (slot == null) {
+            throw new Problems.Breach("nothing is waiting for the id " + id);
+        }
+        var reading = new Reading(slots, this);
+        try {
+            Expression expression = reading.finish(reading.value(json));
+            if (isRejected) {
+                slots.letGo(expression.mentioned());
+                slots.fail(slot, thrown(expression.value()));
+            } else {
+                slots.decide(slot, new Slot.Written(expression.value(), expression.mentioned()), expression.bytes());
+            }
+        } catch (Failure unusable) {
+            slots.fail(slot, unusable);
+        }
+        slots.letGo(List.of(slot));
+        dismiss(id);
+    }
+
+    static Failure thrown(@Nullable Object value) {
+        return value instanceof Failure failure
+                ? failure
+                : new Failure(Failure.Certainty.THREW, "Error", value instanceof String text ? text : "", "JavaScript");
+    }
+
+    private Slot await(long id) {
+        Slot slot = slots.make();
+        slot.uses++;
+        undecided.put(id, slot);
+        return slot;
+    }
+
+    private record Call(Value message, Consumer<Outcome> answer) {}
+
+    /**
+     * The client would hold a call until the promises in it resolve, and run later calls first. So calls wait here, and
+     * each goes only when it has no promise left in it.
+     */
+    private final class Guest implements Relay.Guest {
+        private final long id;
+        private final Queue<Call> calls = new ArrayDeque<>(1);
+        private boolean isCollected;
+
+        Guest(long id) {
+            this.id = id;
+        }
+
+        @Override
+        public void called(Value message, Consumer<Outcome> answer) {
+            calls.add(new Call(message, answer));
+            if (calls.size() == 1) {
+                next();
+            }
+        }
+
+        @Override
+        public void collected() {
+            loop.execute(() -> {
+                isCollected = true;
+                if (calls.isEmpty()) {
+                    next();
+                }
+            });
+        }
+
+        private void next() {
+            Call call = calls.peek();
+            if (call == null) {
+                if (isCollected) {
+                    isCollected = false;
+                    share.add(-2 * Slot.HANDLE_BYTES);
+                    dismiss(id);
+                }
+                return;
+            }
+            try {
+                Evaluation.whenKnown(
+                        relay,
+                        Values.decode(call.message, Scalar.ANY, relay.scope()),
+                        message -> outlet.inTurn(() -> deliver(call, message)),
+                        failure -> refuse(call, failure));
+            } catch (ValueException malformed) {
+                refuse(call, Problems.notSent(malformed));
+            }
+        }
+
+        private void deliver(Call call, @Nullable Object message) {
+            try {
+                if (outlet.isClosed()) {
+                    throw Problems.notRun("VatEnded", "the JavaScript session that had this object has ended");
+                }
+                if (!(message instanceof List<?> parts
+                        && !parts.isEmpty()
+                        && parts.getFirst() instanceof String method)) {
+                    throw Problems.notRun("MalformedValue", "a message must start with a method's name");
+                }
+                outlet.send(Writing.call(slots, id, method, parts.subList(1, parts.size())));
+            } catch (Failure failure) {
+                refuse(call, failure);
+                return;
+            }
+            outlet.send(Writing.numbers("pull", ++lastCall));
+            Slot result = await(lastCall);
+            result.whenDecided(() -> answer(call, result));
+            done();
+        }
+
+        private void answer(Call call, Slot result) {
+            var value = new Expression(new Slot.Path(result, List.of()), List.of(result), true, 0);
+            dispatcher.submit(null, value, new Dispatcher.Action() {
+                @Override
+                public void run(@Nullable Object none, @Nullable Object returned) {
+                    call.answer.accept(Outcomes.of(returned, relay.scope()));
+                }
+
+                @Override
+                public void refuse(Failure cause) {
+                    call.answer.accept(Outcomes.threw(cause, Problems.ORIGIN));
+                }
+            });
+        }
+
+        private void refuse(Call call, Failure cause) {
+            call.answer.accept(Outcomes.notRun(cause, Problems.ORIGIN));
+            done();
+        }
+
+        /** The call stays first until then, so that a long queue needs no deep stack and a new call does not pass. */
+        private void done() {
+            if (calls.size() == 1) {
+                calls.remove();
+                next();
+            } else {
+                loop.execute(() -> {
+                    calls.remove();
+                    next();
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,200 @@
+package dev.vatline.gateway.capnweb;
+
+import dev.vatline.api.Failure;
+import dev.vatline.client.Relay;
+import dev.vatline.gateway.session.Budget;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
+import dev.vatline.platform.Loop;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Outcomes;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of one conversation, and the memory that they take. The JavaScript client never releases a result that it
+ * does not await, so when memory runs out the results that hold no reference are forgotten, the longest unused first.
+ */
+final class Slots {
+    private final Relay relay;
+    private final Loop loop;
+    private final Budget.Share share;
+    private final Runnable changed;
+
+    /** Results under positive ids, and the references inside them under negative ones. */
+    private final Map<Long, Slot> table = new HashMap<>();
+
+    private final SequencedSet<Slot> forgettable = new LinkedHashSet<>();
+    private long lastResult;
+    private long lastReference;
+    private int unsettled;
+
+    /** @param changed hears that a result has settled */
+    Slots(Relay relay, Loop loop, Budget.Share share, Runnable changed) {
+        this.relay = relay;
+        this.loop = loop;
+        this.share = share;
+        this.changed = changed;
+    }
+
+    Slot make() {
+        Slot slot = new Slot();
+        charge(slot, Slot.HANDLE_BYTES);
+        return slot;
+    }
+
+    /** The slot for the next id that JavaScript takes. */
+    Slot nextResult() {
+        Slot slot = make();
+        slot.id = ++lastResult;
+        table.put(slot.id, slot);
+        return slot;
+    }
+
+    /** Every time it is a new id, because the client does not count the times that it is sent an old one. */
+    long export(Handle handle) {
+        relay.keep(handle);
+        Slot slot = make();
+        slot.state = new Slot.Holding(handle);
+        table.put(--lastReference, slot);
+        return lastReference;
+    }
+
+    /** Null for an id that has been released or forgotten. */
+    @Nullable
+    Slot find(long id) {
+        if (id > lastResult || id < lastReference) {
+            throw new Problems.Breach("the id " + id + " has not been given to anything");
+        }
+        Slot slot = table.get(id);
+        if (slot != null && forgettable.contains(slot)) {
+            forgettable.addLast(slot);
+        }
+        return slot;
+    }
+
+    void release(long id) {
+        Slot slot = find(id);
+        if (slot != null) {
+            remove(id, slot);
+        }
+    }
+
+    /** Gives a slot the result of a call that has been sent. */
+    void follow(Slot slot, Handle result) {
+        decide(slot, new Slot.Holding(result), 0);
+        unsettled++;
+        relay.whenSettled(result, () -> {
+            unsettled--;
+            if (slot.uses > 0) {
+                settled(slot, result);
+            }
+            changed.run();
+        });
+    }
+
+    void fail(Slot slot, Failure failure) {
+        decide(slot, new Slot.Failed(failure), 2L * failure.message().length());
+        mayForget(slot);
+    }
+
+    /** Takes over what the state holds. */
+    void decide(Slot slot, Slot.State state, long valueBytes) {
+        slot.state = state;
+        if (slot.uses == 0) {
+            letGo(held(state));
+            return;
+        }
+        charge(slot, Slot.HANDLE_BYTES + valueBytes);
+        slot.takeWaiting().forEach(loop::execute);
+    }
+
+    /** Gives back one use of each. */
+    void letGo(List<Slot> slots) {
+        ArrayDeque<Slot> rest = new ArrayDeque<>(slots);
+        for (Slot slot = rest.poll(); slot != null; slot = rest.poll()) {
+            if (--slot.uses == 0) {
+                charge(slot, 0);
+                rest.addAll(held(slot.state));
+                if (slot.broken != null) {
+                    relay.drop(slot.broken);
+                }
+            }
+        }
+    }
+
+    void mayForget(Slot slot) {
+        boolean isPlain = slot.state instanceof Slot.Copied || slot.state instanceof Slot.Failed;
+        if (isPlain && slot.id != 0 && !slot.isPulled) {
+            forgettable.add(slot);
+        }
+    }
+
+    void pull(Slot slot) {
+        slot.isPulled = true;
+        forgettable.remove(slot);
+    }
+
+    /** Forgets what it must and can, and returns whether that was enough. */
+    boolean makeRoom() {
+        while (share.isSpent() && !forgettable.isEmpty()) {
+            Slot oldest = forgettable.getFirst();
+            remove(oldest.id, oldest);
+        }
+        return !share.isSpent();
+    }
+
+    boolean awaitsResults() {
+        return unsettled > 0;
+    }
+
+    int size() {
+        return table.size();
+    }
+
+    void releaseAll() {
+        List.copyOf(table.keySet()).forEach(this::release);
+    }
+
+    private void remove(long id, Slot slot) {
+        table.remove(id);
+        forgettable.remove(slot);
+        slot.id = 0;
+        letGo(List.of(slot));
+    }
+
+    private void settled(Slot slot, Handle result) {
+        Outcome outcome = Objects.requireNonNull(relay.scope().outcome(result));
+        int references = outcome.references().length;
+        if (outcome instanceof Outcome.Failure failure) {
+            relay.drop(result);
+            fail(slot, Outcomes.toFailure(failure));
+        } else if (references == 0 && outcome instanceof Outcome.Data(Value value)) {
+            relay.drop(result);
+            slot.state = new Slot.Copied(value);
+            charge(slot, (long) Slot.PLAIN_BYTES + value.sizeBytes());
+            mayForget(slot);
+        } else {
+            charge(slot, Slot.HANDLE_BYTES + (long) Slot.PLAIN_BYTES * references + outcome.sizeBytes());
+        }
+    }
+
+    /** Drops a state's handle, and returns the slots that it was using. */
+    private List<Slot> held(Slot.State state) {
+        if (state instanceof Slot.Holding(Handle handle)) {
+            relay.drop(handle);
+        }
+        return state instanceof Slot.Written written ? written.mentioned() : List.of();
+    }
+
+    private void charge(Slot slot, long bytes) {
+        share.add(bytes - slot.chargedBytes);
+        slot.chargedBytes = bytes;
+    }
+}

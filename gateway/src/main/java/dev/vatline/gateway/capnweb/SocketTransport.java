@@ -1,0 +1,206 @@
+package dev.vatline.gateway.capnweb;
+
+import dev.vatline.api.Failure;
+import dev.vatline.client.Relay;
+import dev.vatline.gateway.session.Budget;
+import dev.vatline.gateway.web.Request;
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.netty.NettyLoop;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** A conversation on a WebSocket, one message to a frame. It has a client session to itself. */
+@SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the socket.
+final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> implements Transport {
+    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int PING_SECONDS = 20;
+    private static final int SILENT_SECONDS = 60;
+
+    /** After the socket has closed, the calls that came get this long to be sent. */
+    private static final int LINGER_SECONDS = 30;
+
+    private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(256 << 10, 1 << 20);
+
+    private final Channel socket;
+    private final NettyLoop loop;
+    private final Supplier<Relay> opener;
+    private final Budget budget;
+    private final @Nullable Trace trace;
+    private final Queue<byte[]> unread = new ArrayDeque<>();
+    private @Nullable Relay relay;
+    private @Nullable Conversation conversation;
+    private int quietSeconds;
+    private boolean willFlush;
+    private boolean holdsBack;
+    private boolean isLeaving;
+    private boolean isOver;
+
+    SocketTransport(Request request, Supplier<Relay> opener, Budget budget) {
+        this.socket = request.socket();
+        this.loop = request.loop();
+        this.opener = opener;
+        this.budget = budget;
+        trace = Relay.trace(request.header("traceparent"));
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        socket.config().setWriteBufferWaterMark(UNSENT);
+        relay = opener.get();
+        conversation = new Conversation(relay, loop, this, budget.share(), trace);
+        relay.whenEnded(conversation::abort);
+        loop.schedule(TICK_NANOS, this::tick);
+        socket.read();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
+        quietSeconds = 0;
+        switch (frame) {
+            case TextWebSocketFrame _ -> unread.add(ByteBufUtil.getBytes(frame.content()));
+            case PingWebSocketFrame _
+            when socket.isWritable() ->
+                write(new PongWebSocketFrame(frame.content().retain()));
+            case PingWebSocketFrame _, PongWebSocketFrame _ -> {}
+            case CloseWebSocketFrame _ -> hangUp(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+            default -> conversation().abort(Problems.unsupported("binary WebSocket messages"));
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        conversation().work();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        quietSeconds = 0;
+        loop.execute(conversation()::work);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        quietSeconds = 0;
+        conversation().mute();
+        conversation().work();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        if (failure instanceof IOException) {
+            socket.close();
+        } else if (failure instanceof DecoderException) {
+            conversation().abort(Problems.unknown("BadMessage", String.valueOf(failure.getMessage())));
+        } else {
+            LoggerFactory.getLogger(SocketTransport.class).error("A JavaScript session met an error", failure);
+            conversation().abort(Problems.unknown("InternalError", "the node's log has the cause"));
+        }
+    }
+
+    @Override
+    public byte @Nullable [] receive() {
+        return unread.poll();
+    }
+
+    @Override
+    public void send(byte[] message) {
+        write(new TextWebSocketFrame(Unpooled.wrappedBuffer(message)));
+    }
+
+    @Override
+    public boolean isWritable() {
+        return socket.isWritable();
+    }
+
+    @Override
+    public boolean isTwoWay() {
+        return true;
+    }
+
+    @Override
+    public void idle() {
+        if (holdsBack != conversation().isBackedUp()) {
+            holdsBack = !holdsBack;
+            Objects.requireNonNull(relay).holdBack(holdsBack);
+        }
+        if (unread.isEmpty() && socket.isActive()) {
+            socket.read();
+        } else if (unread.isEmpty() && !isLeaving) {
+            isLeaving = true;
+            conversation().whenSent(() -> loop.execute(this::finish));
+        }
+    }
+
+    @Override
+    public void end(Failure reason) {
+        hangUp(WebSocketCloseStatus.POLICY_VIOLATION, reason.type());
+        finish();
+    }
+
+    private void hangUp(WebSocketCloseStatus status, String reason) {
+        conversation().mute();
+        socket.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
+        Loop.Timer unflushed = loop.schedule(5 * TICK_NANOS, socket::close);
+        socket.closeFuture().addListener(_ -> unflushed.cancel());
+    }
+
+    private void finish() {
+        isOver = true;
+        unread.clear();
+        conversation().close();
+        Objects.requireNonNull(relay).close();
+    }
+
+    private void tick() {
+        if (isOver) {
+            return;
+        }
+        loop.schedule(TICK_NANOS, this::tick);
+        // While it is the cluster that holds up reading, the other side's silence says nothing.
+        quietSeconds = socket.isActive() && socket.isWritable() && !unread.isEmpty() ? 0 : quietSeconds + 1;
+        if (!socket.isActive() && quietSeconds >= LINGER_SECONDS) {
+            finish();
+        } else if (quietSeconds >= SILENT_SECONDS) {
+            socket.close();
+        } else if (quietSeconds > 0 && quietSeconds % PING_SECONDS == 0) {
+            write(new PingWebSocketFrame());
+        }
+        conversation().tick();
+    }
+
+    private void write(WebSocketFrame frame) {
+        socket.write(frame);
+        if (!willFlush) {
+            willFlush = true;
+            loop.atEndOfRound(() -> {
+                willFlush = false;
+                socket.flush();
+            });
+        }
+    }
+
+    private Conversation conversation() {
+        return Objects.requireNonNull(conversation);
+    }
+}

@@ -1,0 +1,46 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.runtime.value.Handle;
+import dev.vatline.runtime.value.Packed;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.Values;
+import java.time.Duration;
+import java.util.List;
+
+/** One host's part of the idempotency keys that belong to no session: those that hash to it. */
+public record KeyedCalls(Table<Key, First> firsts, Scope scope) {
+    public static final int KEY_CHARS = 255;
+    static final Duration LIFETIME = Duration.ofDays(1);
+
+    /** Each holder of tokens has its own keys. */
+    public record Key(String holder, String key) {}
+
+    /** The first request with a key. */
+    public record First(String fingerprint, Promise<Object> result) {}
+
+    /** The key was used before, for another request. */
+    static final class KeyReused extends RuntimeException {
+        KeyReused(String key) {
+            super("the key " + Values.quote(key) + " was used for a different request", null, false, false);
+        }
+    }
+
+    Promise<Object> call(Key key, String fingerprint, Remote target, List<Packed> messages) {
+        First first = firsts.get(key);
+        if (first == null) {
+            Handle last = References.exported(target, scope);
+            for (Packed message : messages) {
+                last = scope.call(last, message.unpack(scope));
+            }
+            first = new First(fingerprint, References.promise(last, Object.class));
+            firsts.put(key, first);
+        } else if (!first.fingerprint.equals(fingerprint)) {
+            throw new KeyReused(key.key);
+        }
+        return first.result;
+    }
+}
