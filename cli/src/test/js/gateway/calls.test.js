@@ -63,7 +63,7 @@ test("a call that waits for an argument holds back its own reference, and no oth
   log.add(gate.held());
   log.add("second");
   const third = other.tell(log, "third");
-  assert.equal(await other.echo("passes"), "passes");
+  assert.equal(await gate.echo("passes"), "passes");
   gate.settle("first");
   await third;
   assert.deepEqual([...(await log.items())], ["first", "second", "third"]);

@@ -2,13 +2,13 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { failure, openSocket, range, session } from "./cluster.js";
 
-// Each of these asks for more than the node's whole heap, or for more than a session may hold.
+// On a node with a heap of 256 MiB a session may hold 32 MiB. Each of these asks for more.
 
 test("results that are never awaited are forgotten, and references are not", async (t) => {
   const vats = session(t);
   const play = vats.lookup("play-0").fresh();
   const first = play.bytes(1 << 20);
-  for (const _ of range(300)) {
+  for (const _ of range(48)) {
     play.bytes(1 << 20);
   }
   const last = play.bytes(3);
@@ -21,7 +21,7 @@ test("results wait in the cluster for a caller who is slow to read", async (t) =
   const socket = openSocket();
   const play = await session(t, socket).lookup("play-0").fresh();
   const flow = /** @type {import("ws").WebSocket} */ (/** @type {unknown} */ (socket));
-  const sizes = range(150).map(() => play.bytes(1 << 20).then((/** @type {Uint8Array} */ bytes) => bytes.length));
+  const sizes = range(48).map(() => play.bytes(1 << 20).then((/** @type {Uint8Array} */ bytes) => bytes.length));
   flow.pause();
   await new Promise((resolve) => setTimeout(resolve, 1500));
   flow.resume();

@@ -64,7 +64,7 @@ public final class NodeProcess implements AutoCloseable {
             throw e;
         }
         try {
-            web = config.web() == null ? null : new WebPort(node, config, config.web(), network, loops.getFirst());
+            web = config.web() == null ? null : new WebPort(node, config, config.web(), loops.getFirst());
         } catch (RuntimeException e) {
             stopNode();
             throw e;

@@ -35,7 +35,7 @@ public final class WebPort implements AutoCloseable {
     /**
      * The node that a server stands in front of.
      *
-     * @param dialer reaches any node, as this one does
+     * @param dialer reaches any node as a client does, and this one with no socket
      * @param tls gives null for plain HTTP
      */
     public record Site(
@@ -45,8 +45,8 @@ public final class WebPort implements AutoCloseable {
     private final Network.Port port;
     private volatile @Nullable Server server;
 
-    WebPort(Node node, NodeConfig config, NodeConfig.Web web, Dialer dialer, NettyLoop loop) {
-        site = new Site(node, config, web, dialer, tls(config, web.identity()));
+    WebPort(Node node, NodeConfig config, NodeConfig.Web web, NettyLoop loop) {
+        site = new Site(node, config, web, new WebDialer(node, config, loop), tls(config, web.identity()));
         port = NettyNetwork.listenForSockets(web.listen(), loop, this::accept);
         LOG.info("The web port is {}://{}", web.identity() == null ? "http" : "https", web.listen());
     }
