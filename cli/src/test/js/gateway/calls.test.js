@@ -151,7 +151,7 @@ test("a promise of JavaScript's own is an argument, and a resolver is an object"
   const local = new RpcStub(new Recorder());
   assert.equal(await play.sum(local.add("x"), 1), 2);
   const held = play.held();
-  play.resolver().resolve("decided");
+  (await play.resolver()).resolve("decided");
   assert.equal(await held, "decided");
 });
 

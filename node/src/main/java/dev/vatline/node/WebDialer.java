@@ -1,17 +1,18 @@
 package dev.vatline.node;
 
+import dev.vatline.node.config.NodeConfig;
 import dev.vatline.platform.Address;
-import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
-import dev.vatline.platform.inject.Injection;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.netty.NettyNetwork;
-import dev.vatline.node.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import dev.vatline.platform.Pipe;
+import dev.vatline.platform.inject.Injection;
+import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
+import dev.vatline.platform.wire.ClusterMap;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
 /** How the web port's clients reach the cluster. They show no certificate, or nodes would take them for peers. */
 final class WebDialer implements Dialer {
     private final Node node;
@@ -28,7 +29,7 @@ final class WebDialer implements Dialer {
     @Override
     public Connection dial(Address address, Loop loop, Connection.Listener listener) {
         ClusterMap.Member self = node.self.map().named(config.name());
-        return System.getenv("NOPIPE") == null && self != null && self.address().equals(address)
+        return self != null && self.address().equals(address)
                 ? Pipe.dial(node, firstLoop, loop, listener)
                 : network().dial(address, loop, listener);
     }

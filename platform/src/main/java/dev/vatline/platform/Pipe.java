@@ -59,9 +59,7 @@ public final class Pipe implements Accepted {
 
     @Override
     public long backlogBytes() {
-        synchronized (other) {
-            return other.inboxBytes;
-        }
+        return other.unreadBytes();
     }
 
     @Override
@@ -72,6 +70,10 @@ public final class Pipe implements Accepted {
             inboxBytes = 0;
             end();
         }
+    }
+
+    private synchronized long unreadBytes() {
+        return inboxBytes;
     }
 
     private synchronized void arrive(byte[] packet) {

@@ -3,6 +3,9 @@ package dev.vatline.cli.web;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,15 @@ class GatewayIT {
     @ValueSource(strings = {"calls", "tokens", "memory"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
+    }
+
+    @Test
+    void throughAFailover() throws Exception {
+        LocalNode victim = cluster.nodes().get(1);
+        String process = String.valueOf(victim.process().orElseThrow().pid());
+        Scripts.run(cluster, "gateway/failover.test.js", Map.of("VICTIM", process));
+        victim.restart();
+        cluster.awaitHealthy(Duration.ofSeconds(60));
     }
 
     @Test

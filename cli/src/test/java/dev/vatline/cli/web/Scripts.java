@@ -53,7 +53,7 @@ public final class Scripts {
                 .findFirst();
     }
 
-    private static void run(LocalCluster cluster, String file, Map<String, String> more)
+    static void run(LocalCluster cluster, String file, Map<String, String> more)
             throws IOException, InterruptedException {
         require(file, find("node").isPresent(), "Node.js 20 or later");
         require(

@@ -29,11 +29,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One call, or one chain, as a POST of JSON to {@code /call}. With an {@code Idempotency-Key} it is safe to repeat. */
 public final class PlainCall {
     private static final int KEY_CHARS = KeyedCalls.KEY_CHARS;
+    private static final String ORIGIN = "gateway";
     private static final int MOST_HOPS = 1000;
     private static final String FORM = "send {\"vat\": NAME, \"method\": NAME, \"arguments\": [...]},"
             + " and optionally \"then\": [{\"method\": NAME, \"arguments\": [...]}, ...]";
@@ -57,23 +59,30 @@ public final class PlainCall {
         Sessions.Shared session = sessions.join(request);
         var _ = reply.whenComplete((_, _) -> session.leave());
         Relay relay = session.relay();
-        try {
-            Promise<?> result = relay.traced(
-                    Relay.trace(request.header("traceparent")),
-                    () -> relay.together(() -> key == null ? send(relay, vat, hops) : sendOnce(relay, vat, hops, key)));
-            Handle handle = Objects.requireNonNull(References.handleOf(result));
-            // The call still runs if the caller goes away.
-            ChannelFutureListener gone = _ -> reply.complete(Reply.text(499, ""));
-            var _ = request.socket().closeFuture().addListener(gone);
-            var _ = reply.whenComplete((_, _) -> {
-                var _ = request.socket().closeFuture().removeListener(gone);
-                relay.drop(handle);
-            });
-            relay.whenSettled(handle, () -> reply.complete(reply.isDone() ? Reply.text(499, "") : show(result)));
-        } catch (RuntimeException refusal) {
-            reply.complete(show(Outcomes.toFailure(Outcomes.notRun(refusal, "gateway"))));
-        }
+        // A call that has been sent still runs if the caller goes away.
+        ChannelFutureListener gone = _ -> reply.complete(Reply.text(499, "the caller has gone"));
+        var _ = request.socket().closeFuture().addListener(gone);
+        var _ = reply.whenComplete((_, _) -> request.socket().closeFuture().removeListener(gone));
+        Supplier<Promise<?>> calls = () -> key == null ? send(relay, vat, hops) : sendOnce(relay, vat, hops, key);
+        start(
+                relay,
+                () -> relay.traced(Relay.trace(request.header("traceparent")), () -> relay.together(calls)),
+                reply);
         return reply;
+    }
+
+    private static void start(Relay relay, Supplier<Promise<?>> calls, CompletableFuture<Reply> reply) {
+        if (reply.isDone() || !relay.hasRoom(() -> start(relay, calls, reply))) {
+            return;
+        }
+        try {
+            Promise<?> result = calls.get();
+            Handle handle = Objects.requireNonNull(References.handleOf(result));
+            var _ = reply.whenComplete((_, _) -> relay.drop(handle));
+            relay.whenSettled(handle, () -> reply.complete(show(result)));
+        } catch (IllegalArgumentException refusal) {
+            reply.complete(show(Outcomes.toFailure(Outcomes.notRun(refusal, ORIGIN))));
+        }
     }
 
     private static Promise<?> send(Relay relay, String vat, List<Hop> hops) {
@@ -106,7 +115,7 @@ public final class PlainCall {
         } catch (Failure failure) {
             return show(failure);
         } catch (ValueException unreadable) {
-            return show(Outcomes.toFailure(Outcomes.threw(unreadable, "gateway")));
+            return show(Outcomes.toFailure(Outcomes.threw(unreadable, ORIGIN)));
         }
     }
 

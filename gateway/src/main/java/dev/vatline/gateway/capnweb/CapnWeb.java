@@ -18,7 +18,7 @@ public final class CapnWeb {
                 "/rpc",
                 Access.ANY_TOKEN,
                 request -> new Reply.Upgrade(
-                                MESSAGE_BYTES, new SocketTransport(request, () -> sessions.open(request), budget))
+                                MESSAGE_BYTES, new SocketTransport(request, sessions.opener(request), budget))
                         .now());
         routes.sharedPost(
                 "/rpc",

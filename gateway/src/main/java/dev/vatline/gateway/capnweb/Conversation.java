@@ -75,10 +75,10 @@ final class Conversation {
 
     /** Comes about once a second. */
     void tick() {
-        if (isOver || (slots.makeRoom() && !dispatcher.isFull())) {
+        if (isOver || (!slots.awaitsTooMany() && !dispatcher.isFull())) {
             stuckSeconds = 0;
         } else if (++stuckSeconds >= STUCK_SECONDS) {
-            cut();
+            cut("too many of this session's calls have had no result for " + STUCK_SECONDS + " seconds");
         }
         work();
     }
@@ -133,9 +133,8 @@ final class Conversation {
 
     private boolean mayRead() {
         if (!slots.makeRoom()) {
-            if (!slots.awaitsResults() && pulls == 0) {
-                cut();
-            }
+            cut("this session holds %d references and results, which passes its budget of %d KiB: dispose of them"
+                    .formatted(slots.size(), share.limitBytes() >> 10));
             return false;
         }
         awaitsRoom = awaitsRoom
@@ -143,16 +142,11 @@ final class Conversation {
                     awaitsRoom = false;
                     work();
                 });
-        return !awaitsRoom && !outlet.isBackedUp() && !dispatcher.isFull();
+        return !awaitsRoom && !outlet.isBackedUp() && !dispatcher.isFull() && !slots.awaitsTooMany();
     }
 
-    private void cut() {
-        abort(Problems.unknown(
-                "ConnectionCut",
-                dispatcher.isFull()
-                        ? "too many calls have waited for too long for promises in their arguments"
-                        : "this session holds %d references and results, which passes its cap of %d KiB: dispose of them"
-                                .formatted(slots.size(), share.limitBytes() >> 10)));
+    private void cut(String why) {
+        abort(Problems.unknown("ConnectionCut", why));
     }
 
     private void handle(byte[] bytes) {

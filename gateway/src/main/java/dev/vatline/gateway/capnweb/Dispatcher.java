@@ -1,6 +1,5 @@
 package dev.vatline.gateway.capnweb;
 
-import java.nio.file.Path;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.Budget;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * that use or pass the same reference then wait behind it, and all others go past.
  */
 final class Dispatcher {
-    /** Past this many waiting calls, no more messages are read. */
+    /** Past this many waiting calls, or a part of the budget in bytes, no more messages are read. */
     private static final int MOST_WAITING = 1024;
 
     /** Something to do with a target and arguments, once they are known. */
@@ -69,6 +68,7 @@ final class Dispatcher {
     private final Runnable changed;
     private final SequencedSet<Step> waiting = new LinkedHashSet<>();
     private final Map<Step, List<Runnable>> barriers = new LinkedHashMap<>();
+    private long waitingBytes;
     private boolean isScheduled;
 
     /** @param changed hears that waiting calls have gone */
@@ -87,7 +87,7 @@ final class Dispatcher {
             return;
         }
         waiting.add(step);
-        share.add(arguments.bytes());
+        waitingBytes += arguments.bytes();
         schedule();
     }
 
@@ -101,7 +101,7 @@ final class Dispatcher {
     }
 
     boolean isFull() {
-        return waiting.size() >= MOST_WAITING;
+        return waiting.size() >= MOST_WAITING || (waiting.size() > 1 && waitingBytes > share.limitBytes() / 4);
     }
 
     void refuseAll(Failure cause) {
@@ -129,7 +129,7 @@ final class Dispatcher {
         for (Step step : List.copyOf(waiting)) {
             if (attempt(step, blocked)) {
                 waiting.remove(step);
-                share.add(-step.arguments.bytes());
+                waitingBytes -= step.arguments.bytes();
                 List<Runnable> tasks = barriers.remove(step);
                 if (tasks != null) {
                     (lastKept == null ? due : barriers.computeIfAbsent(lastKept, _ -> new ArrayList<>())).addAll(tasks);

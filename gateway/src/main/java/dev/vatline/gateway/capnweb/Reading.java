@@ -1,6 +1,5 @@
 package dev.vatline.gateway.capnweb;
 
-import java.nio.file.Path;
 import dev.vatline.api.Failure;
 import dev.vatline.runtime.value.Values;
 import java.math.BigInteger;

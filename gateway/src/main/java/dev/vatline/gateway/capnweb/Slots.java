@@ -141,17 +141,18 @@ final class Slots {
         forgettable.remove(slot);
     }
 
-    /** Forgets what it must and can, and returns whether that was enough. */
+    /** Forgets what it must and can. Returns false if far too much is left: a release may still be on its way. */
     boolean makeRoom() {
-        while (share.isSpent() && !forgettable.isEmpty()) {
+        while (share.usedBytes() > share.limitBytes() && !forgettable.isEmpty()) {
             Slot oldest = forgettable.getFirst();
             remove(oldest.id, oldest);
         }
-        return !share.isSpent();
+        return share.usedBytes() <= share.limitBytes() / 2 * 3;
     }
 
-    boolean awaitsResults() {
-        return unsettled > 0;
+    /** Whether calls that have no result yet take so much that no more should be made. */
+    boolean awaitsTooMany() {
+        return (long) unsettled * Slot.HANDLE_BYTES > share.limitBytes() / 4;
     }
 
     int size() {

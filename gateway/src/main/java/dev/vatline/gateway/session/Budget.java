@@ -23,8 +23,8 @@ public final class Budget {
             }
         }
 
-        public boolean isSpent() {
-            return usedBytes > limitBytes();
+        public long usedBytes() {
+            return usedBytes;
         }
 
         public long limitBytes() {

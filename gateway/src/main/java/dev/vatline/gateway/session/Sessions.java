@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * Opens the client sessions through which web callers reach the cluster. Each shows the caller's own token, so it has
@@ -30,7 +31,7 @@ public final class Sessions {
         private Loop.Timer expiry = () -> {};
 
         private Shared(Request request, Key key) {
-            this.relay = open(request);
+            this.relay = opener(request).get();
             this.loop = request.loop();
             this.key = key;
             relay.whenEnded(_ -> shared.remove(key, this));
@@ -60,8 +61,8 @@ public final class Sessions {
         this.site = site;
     }
 
-    /** A session of the caller's own. It lives in a kernel that this node leads, if there is one. */
-    public Relay open(Request request) {
+    /** Opens a session of the caller's own. It lives in a kernel that this node leads, if there is one. */
+    public Supplier<Relay> opener(Request request) {
         ClusterMap map = site.node().charter().map();
         ClusterMap.Member self = map.named(site.config().name());
         if (self == null) {
@@ -76,7 +77,7 @@ public final class Sessions {
                         led.isEmpty()
                                 ? null
                                 : led.get(random.nextInt(led.size())).kernel());
-        return new Relay(options, request.loop(), site.dialer(), random);
+        return () -> new Relay(options, request.loop(), site.dialer(), random);
     }
 
     /** The caller must {@linkplain Shared#leave leave} it. */

@@ -58,13 +58,15 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
 
     private final Lobby lobby;
     private final Channel socket;
+    private final Inflow.Meter meter;
     private final Queue<Object> unread = new ArrayDeque<>();
     private Stage stage = Simple.IDLE;
     private Loop.Timer deadline = () -> {};
     private boolean isDraining;
     private boolean isShared;
 
-    Exchanges(Lobby lobby, Channel socket) {
+    Exchanges(Lobby lobby, Channel socket, Inflow.Meter meter) {
+        this.meter = meter;
         this.lobby = lobby;
         this.socket = socket;
     }
@@ -201,8 +203,9 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     }
 
     private void answer(HttpRequest head, Reply reply) {
+        meter.finishMessage();
         switch (reply) {
-            case Reply.Upgrade upgrade -> Replies.upgrade(socket, head, upgrade, this);
+            case Reply.Upgrade upgrade -> Replies.upgrade(socket, head, upgrade, this, meter);
             case Reply.Content content -> {
                 boolean keepsAlive = HttpUtil.isKeepAlive(head);
                 awaitPeer();
@@ -221,6 +224,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
 
     private void refuse(Throwable failure) {
         stage = Simple.ENDING;
+        socket.pipeline().remove(meter);
         socket.writeAndFlush(Replies.response(Replies.of(failure), isShared, false));
         closeAfter(LINGER_NANOS);
     }

@@ -3,6 +3,7 @@ package dev.vatline.gateway.web;
 import dev.vatline.node.Node;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.runtime.program.Meter;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -28,6 +29,7 @@ final class Lobby {
     private final int mostStrangers;
     private final int mostAdmitted;
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
+    private final Inflow inflow;
     private int admitted;
 
     Lobby(WebPort.Site site, Routes routes, @Nullable SslContext tls, NettyLoop loop) {
@@ -35,6 +37,7 @@ final class Lobby {
         this.routes = routes;
         this.tls = tls;
         this.loop = loop;
+        inflow = new Inflow(Runtime.getRuntime().maxMemory() / 16 / site.web().threads());
         mostStrangers = Math.ceilDiv(MOST_STRANGERS, site.web().threads());
         mostAdmitted = Math.ceilDiv(site.web().maxConnections(), site.web().threads());
     }
@@ -53,7 +56,8 @@ final class Lobby {
                 .setMaxInitialLineLength(LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES)
                 .setMaxChunkSize(1 << 20);
-        socket.pipeline().addLast(new HttpServerCodec(limits), new Exchanges(this, socket));
+        Inflow.Meter meter = inflow.new Meter();
+        socket.pipeline().addLast(meter, new HttpServerCodec(limits), new Exchanges(this, socket, meter));
         var _ = loop.eventLoop().register(socket);
     }
 

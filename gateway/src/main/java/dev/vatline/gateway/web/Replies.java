@@ -93,7 +93,8 @@ final class Replies {
         return response;
     }
 
-    static void upgrade(Channel socket, HttpRequest head, Reply.Upgrade upgrade, ChannelHandler replaced) {
+    static void upgrade(
+            Channel socket, HttpRequest head, Reply.Upgrade upgrade, ChannelHandler replaced, Inflow.Meter meter) {
         var frames = WebSocketDecoderConfig.newBuilder()
                 .maxFramePayloadLength(upgrade.messageBytes())
                 .closeOnProtocolViolation(false)
@@ -107,7 +108,10 @@ final class Replies {
         }
         socket.pipeline()
                 .remove(replaced)
-                .addLast(new WebSocketFrameAggregator(upgrade.messageBytes()), upgrade.handler());
+                .addLast(
+                        new WebSocketFrameAggregator(upgrade.messageBytes()),
+                        meter.afterEachMessage(),
+                        upgrade.handler());
     }
 
     private static Routes.Route always(Reply reply) {

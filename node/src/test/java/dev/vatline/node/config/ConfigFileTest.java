@@ -39,6 +39,9 @@ class ConfigFileTest {
 
             [limits]
             soft = "8MiB"
+
+            [web]
+            listen = "10.0.0.2:7443"
             """.formatted("ab".repeat(32));
 
     @TempDir
@@ -59,6 +62,14 @@ class ConfigFileTest {
         assertThat(config.data()).isEqualTo(folder.resolve("data"));
         assertThat(config.tuning().deadAfterMillis()).isEqualTo(300_000);
         assertThat(config.founding().map().kernel(1).replicas()).containsExactly(1, 2, 0);
+    }
+
+    @Test
+    void securesTheWebPortUnlessToldNotTo() throws IOException {
+        assertThat(read(SAMPLE).web().identity().key()).isEqualTo(folder.resolve("some.pem"));
+        assertThat(read(SAMPLE + "tls = false").web().identity()).isNull();
+        assertThatThrownBy(() -> read(SAMPLE + "key = 'some.pem'"))
+                .hasMessageContaining(":25: web.certificate is missing");
     }
 
     @Test
@@ -96,6 +107,9 @@ class ConfigFileTest {
             "eu-2", region     | "eu-4", region          | :1: name is not among cluster.nodes
             "8MiB"             | "8MB"                   | :23: limits.soft must be a size
             "8MiB"             | "8GiB"                  | :23: limits.soft must not be above limits.hard
+            10.0.0.2:7443      | 7443                    | :26: web.listen must be "host:port"
+            10.0.0.2:7443      | 10.0.0.2:7400           | :26: web.listen is where this node listens for its peers
+            listen =           | port =                  | :26: web.port is not a setting
             "tidewater"        | "tide water"            | :10: cluster.name must be 1 to 63 ASCII letters
             """)
     void namesTheKeyAndLineOfAMistake(String right, String wrong, String message) {

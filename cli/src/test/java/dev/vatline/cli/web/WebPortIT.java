@@ -1,0 +1,215 @@
+package dev.vatline.cli.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import dev.vatline.platform.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Plain HTTP calls, and what the web port does with requests that are wrong, large or slow. */
+@Timeout(120)
+class WebPortIT {
+    private static LocalCluster cluster;
+    private static SSLContext tls;
+    private static HttpClient http;
+
+    @BeforeAll
+    static void start() throws Exception {
+        cluster = LocalCluster.start(ClusterPlan.of(3));
+        try (Client client = Client.connect(cluster.operatorOptions())) {
+            Player.createRing(client, 3);
+        }
+        KeyStore trusted = KeyStore.getInstance("JKS");
+        trusted.load(null, null);
+        try (InputStream file = Files.newInputStream(cluster.operatorOptions().authority())) {
+            trusted.setCertificateEntry(
+                    "cluster", CertificateFactory.getInstance("X.509").generateCertificate(file));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(trusted);
+        tls = SSLContext.getInstance("TLS");
+        tls.init(null, trust.getTrustManagers(), null);
+        http = HttpClient.newBuilder().sslContext(tls).build();
+    }
+
+    @AfterAll
+    static void stop() {
+        http.shutdownNow();
+        cluster.close();
+    }
+
+    @Test
+    void curlCallsAChain() throws Exception {
+        Scripts.require("curlCallsAChain", Scripts.find("curl").isPresent(), "curl");
+        Process curl = new ProcessBuilder(
+                        "curl",
+                        "-sS",
+                        "--cacert",
+                        cluster.operatorOptions().authority().toString(),
+                        "-H",
+                        "Authorization: Bearer " + cluster.operatorOptions().token(),
+                        "-H",
+                        "Idempotency-Key: from-curl",
+                        "-H",
+                        "traceparent: 00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01",
+                        "-d",
+                        """
+                        {"vat": "play-0", "method": "nextOf", "arguments": [{"$vat": "play-1"}], "then": [{"method": "name"}]}
+                        """,
+                        node(0).web() + "/call")
+                .redirectErrorStream(true)
+                .start();
+        assertThat(new String(curl.getInputStream().readAllBytes(), UTF_8)).isEqualTo("{\"result\":\"play-2\"}\n");
+    }
+
+    @Test
+    void aKeyRunsItsCallOnceOnAnyNodeThroughACrash() {
+        List<CompletableFuture<String>> racing = IntStream.range(0, 30)
+                .mapToObj(attempt -> post(node(attempt % 3), "key-" + attempt / 3, add("play-1", attempt / 3)))
+                .toList();
+        List<String> firsts = racing.stream().map(CompletableFuture::join).toList();
+        assertThat(Set.copyOf(firsts)).hasSize(10).allMatch(answer -> answer.startsWith("200 "));
+
+        node(1).kill();
+        for (int key = 0; key < 10; key++) {
+            assertThat(post(node(2), "\"key-" + key + "\"", " " + add("play-1", key))
+                            .join())
+                    .isEqualTo(firsts.get(3 * key));
+        }
+        assertThat(post(node(0), "key-0", add("play-1", 99)).join())
+                .startsWith("409 ")
+                .contains("KeyReused");
+        assertThat(post(node(0), null, add("play-1", 99)).join()).isEqualTo("200 {\"result\":11}");
+        node(1).start();
+        cluster.awaitHealthy(Duration.ofSeconds(60));
+    }
+
+    @Test
+    void failuresAndMistakesAreNamed() {
+        Map<String, String> answers = Map.of(
+                "{'vat': 'play-0', 'method': 'refuse', 'arguments': ['no']}",
+                "422 .*Refusal.*THREW.*",
+                "{'vat': 'play-0', 'method': 'sum', 'arguments': [1]}",
+                "422 .*WrongType.*NOT_RUN.*",
+                "{'vat': 'nobody', 'method': 'name'}",
+                "404 .*NoSuchVat.*",
+                "{'vat': 'play-0', 'method': 'sum', 'args': [1, 2]}",
+                "400 .*args.* is not one of its keys.*",
+                "{'vat': 'play-0'}",
+                "400 .*names no method.*",
+                "{'vat': 'play-0', 'method': 'echo', 'arguments': [1e999999999]}",
+                "422 .*ValueTooLarge.*",
+                "\uFEFF{'vat': 'play-0',\r\n'method': 'name'}\r\n",
+                "200 .*play-0.*",
+                "[".repeat(5000),
+                "400 .*nesting.*",
+                "",
+                "400 .*not JSON.*");
+        answers.forEach((body, answer) ->
+                assertThat(post(node(0), null, body.replace('\'', '"')).join()).matches(answer));
+    }
+
+    @Test
+    void requestsThatAreWrongGetTheirAnswerBeforeTheirBody() throws IOException {
+        String bearer = "Authorization: bearer " + cluster.operatorOptions().token() + "\r\n";
+        String large = "Content-Length: 99999999\r\n\r\n";
+        assertThat(status("POST /call HTTP/1.1\r\n" + large)).contains("401");
+        assertThat(status("POST /call HTTP/1.1\r\nAuthorization: Bearer vat_wrong\r\n" + large))
+                .contains("401");
+        assertThat(status("POST /call HTTP/1.1\r\n" + bearer + large)).contains("413");
+        assertThat(status("GET /rpc HTTP/1.1\r\n" + bearer + "\r\n")).contains("426");
+        assertThat(status("GET /call HTTP/1.1\r\n\r\n")).contains("405");
+        assertThat(status("GET /no/such/thing HTTP/1.1\r\n\r\n")).contains("404");
+        assertThat(status("GET /%zz HTTP/1.1\r\n\r\n")).contains("400");
+        assertThat(status("GET / HTTP/1.1\r\nLong: " + "x".repeat(20_000) + "\r\n\r\n"))
+                .contains("431");
+        assertThat(status("hello\r\n\r\n")).contains("400");
+    }
+
+    @Test
+    void silentConnectionsKeepNobodyOutAndAreClosed() throws IOException {
+        List<Socket> silent = new ArrayList<>();
+        try {
+            for (int count = 0; count < 1100; count++) {
+                silent.add(new Socket(
+                        node(2).webAddress().host(), node(2).webAddress().port()));
+            }
+            assertThat(post(node(2), null, add("play-2", 0)).join()).startsWith("200 ");
+            for (Socket socket : List.of(silent.getFirst(), silent.getLast())) {
+                // At most a TLS alert comes before the end.
+                assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(100);
+            }
+        } finally {
+            for (Socket socket : silent) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void largeBodiesTakeTurnsWhenTogetherTheyWouldFillTheHeap() {
+        String body = "{\"vat\": \"play-0\", \"method\": \"name\"" + " ".repeat(15 << 20) + "}";
+        var publisher = HttpRequest.BodyPublishers.ofString(body);
+        List<CompletableFuture<String>> answers = IntStream.range(0, 30)
+                .mapToObj(_ -> post(node(0), null, publisher))
+                .toList();
+        assertThat(answers.stream().map(CompletableFuture::join)).containsOnly("200 {\"result\":\"play-0\"}");
+    }
+
+    private static LocalNode node(int number) {
+        return cluster.nodes().get(number);
+    }
+
+    private static String add(String vat, int item) {
+        return "{\"vat\": \"%s\", \"method\": \"add\", \"arguments\": [%d]}".formatted(vat, item);
+    }
+
+    private static CompletableFuture<String> post(LocalNode node, String key, String body) {
+        return post(node, key, HttpRequest.BodyPublishers.ofString(body));
+    }
+
+    private static CompletableFuture<String> post(LocalNode node, String key, HttpRequest.BodyPublisher body) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(node.web().resolve("/call"))
+                .header("Authorization", "Bearer " + cluster.operatorOptions().token())
+                .POST(body);
+        if (key != null) {
+            request.header("Idempotency-Key", key);
+        }
+        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .thenApply(response ->
+                        response.statusCode() + " " + response.body().strip());
+    }
+
+    private static String status(String request) throws IOException {
+        Address address = node(0).webAddress();
+        try (Socket socket = tls.getSocketFactory().createSocket(address.host(), address.port())) {
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            return new String(socket.getInputStream().readNBytes(12), UTF_8);
+        }
+    }
+}
