@@ -94,6 +94,44 @@ class CapsTest {
     }
 
     @Test
+    void aHolderThatFearsACutIsToldOfItAndItsPromiseBreaksTheValueToo() {
+        script.on("fear", play -> {
+            play.act(new Act.Save(play.self(), play.delivery.message()));
+            play.act(new Act.AwaitCut(
+                    play.delivery.fresh(Names.Kind.RECORD), play.self(), value("cut"), play.argument(0)));
+        });
+        script.on(
+                "flood",
+                play -> numbered("m", 60)
+                        .forEach(text ->
+                                play.act(new Act.Send(play.argument(0), padded(text, MESSAGE_BYTES), Names.NONE))));
+        script.on("direct", play -> play.returns(play.call(play.argument(0), value("late"))));
+        client.tell(ann, "fear", later.promise());
+        script.settle();
+        assertThat(script.seen).isEmpty();
+        client.tell(ann, "flood", later.promise());
+        script.rig.clock.runFor(10_000);
+        assertThat(script.seen).containsExactly("cut");
+        client.resolve(later, sink);
+        script.settle();
+        assertThat(errorOf(client.ask(ann, "direct", sink))).isEqualTo("ConnectionCut");
+    }
+
+    @Test
+    void aLinkThatIsFullCutsEveryConnectionOnItUntilItClears() {
+        script.on("large", play -> play.act(new Act.Send(play.argument(0), padded("m", 1_100_000), Names.NONE)));
+        script.on("small", play -> play.returns(play.call(play.argument(0), value("hello"))));
+        long bystander = script.vat("bystander", 1);
+        script.rig.network.freeze(1, 2, 5000);
+        client.tell(ann, "large", sink);
+        script.rig.clock.runFor(100);
+        assertThat(((Outcome.Failure) client.ask(bystander, "small", sink)).message())
+                .contains("bystander", "link's backlog");
+        script.rig.clock.runFor(10_000);
+        assertThat(client.ask(bystander, "small", sink)).isEqualTo(Outcome.Data.NOTHING);
+    }
+
+    @Test
     void aClientIsSlowedByLateReceiptsAndThenCutWithItsSavedSendsIntact() {
         Caller flooder = script.caller(0, "flooder", false);
         script.on("promise", play -> {

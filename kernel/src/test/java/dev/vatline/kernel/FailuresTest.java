@@ -53,6 +53,14 @@ class FailuresTest {
         script.client.tell(ann, "start");
         script.settle();
         assertThat(script.kernel(0).failures()).hasSize(1);
+
+        script.on("work", play -> play.tell(play.self(), "continuation " + play.delivery.isContinuation()));
+        script.rig
+                .machines
+                .getFirst()
+                .use(kernel -> kernel.retry(kernel.failures().getFirst().id()));
+        script.settle();
+        assertThat(script.seen).containsExactly("continuation true");
     }
 
     @Test

@@ -169,6 +169,29 @@ class LargeNumbersTest {
     }
 
     @Test
+    void aCallThatRanAndWhoseResultIsTooLargeDoesNotSayThatItDidNotRun() {
+        script.on("large", play -> play.returns(new Outcome.Data(padded("", 11 << 20))));
+        script.on(
+                "gather",
+                play -> play.act(new Act.Save(
+                        play.self(),
+                        value(
+                                "",
+                                LongStream.range(0, 3)
+                                        .map(_ -> play.call(play.self(), value("large")))
+                                        .toArray()))));
+        script.on("return", play -> play.returns(new Outcome.Data(play.delivery.state())));
+        script.on("pass", play -> play.returns(play.call(play.self(), play.delivery.state())));
+        client.tell(ann, "gather");
+        script.settle();
+        for (String way : List.of("return", "pass")) {
+            Outcome.Failure failure = (Outcome.Failure) client.ask(ann, way);
+            assertThat(failure.type()).isEqualTo("TooLarge");
+            assertThat(failure.certainty()).isEqualTo(Outcome.Certainty.THREW);
+        }
+    }
+
+    @Test
     void aChainCostsOnePacketAHopAndItsBookkeepingComesLater() {
         script.on("hop", play -> play.returns(play.argument(0)));
         script.on("start", play -> {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Play;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.session.Event;
 import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Limits;
@@ -51,12 +52,16 @@ class RulesTest {
         assertIllegal(play -> play.act(new Act.Renew(bob)));
         assertIllegal(play -> play.act(new Act.AwaitRoom(bob, play.delivery.fresh(Names.Kind.PROMISE))));
         assertIllegal(play -> play.act(new Act.AwaitCut(play.delivery.fresh(Names.Kind.RECORD), ann, MESSAGE, bob)));
+        assertIllegal(
+                play -> play.act(new Act.AwaitCut(play.delivery.fresh(Names.Kind.RECORD), ann, value("", bob), ann)));
         assertIllegal(play -> play.returns(bob));
     }
 
     @Test
     void aVatMakesOnlyFreshNamesOfTheRightKindAndEachOnce() {
         assertIllegal(play -> play.act(new Act.MakeObject(bob)));
+        assertIllegal(play -> play.act(new Act.Await(Names.systemVat(1), ann, MESSAGE, new long[0], 1, 0)));
+        assertIllegal(play -> play.act(new Act.AwaitCut(Names.systemVat(1), ann, MESSAGE, ann)));
         assertIllegal(play -> play.act(new Act.MakeObject(play.makeObject())));
         assertIllegal(play -> play.act(new Act.MakeObject(play.makeObject() + 4)));
         assertIllegal(play -> play.act(new Act.MakeObject(play.delivery.fresh(Names.Kind.OBJECT) + (1L << 48))));
@@ -70,6 +75,7 @@ class RulesTest {
         assertIllegal(play -> play.act(new Act.Put(bob, new byte[1], null)));
         assertIllegal(play ->
                 play.act(new Act.Await(play.delivery.fresh(Names.Kind.RECORD), bob, MESSAGE, new long[0], 1, 0)));
+        assertIllegal(play -> play.act(new Act.AwaitCut(play.delivery.fresh(Names.Kind.RECORD), bob, MESSAGE, ann)));
         assertIllegal(play -> play.act(new Act.EndVat(play.self())));
         assertIllegal(play -> play.act(new Act.MakeVat(play.delivery.fresh(Names.Kind.OBJECT), "x", "", new byte[0])));
         assertIllegal(play -> play.act(new Act.Keep(play.self())));
@@ -113,6 +119,25 @@ class RulesTest {
         assertThat(other.refusal(null, new Act.Send(bob, MESSAGE, Names.NONE))).isNotNull();
         script.settle();
         assertThat(script.seen).isEmpty();
+    }
+
+    @Test
+    void aClientCannotAnswerWithWhatItDoesNotHold() {
+        Caller other = script.caller(0, "other", false);
+        other.tell(other.export(), "hello");
+        script.settle();
+        long call = other.events(Event.Deliver.class).getFirst().call();
+        assertThat(other.refusal(null, new Act.Answer(call, new Outcome.Reference(bob)))
+                        .message())
+                .startsWith(Names.show(bob));
+        assertThat(other.refusal(null, new Act.Answer(call, Outcome.Data.NOTHING)))
+                .isNull();
+    }
+
+    @Test
+    void aHostEndsOnlyTheVatsOfItsOwnKernel() {
+        script.on("kill", play -> play.act(new Act.EndVat(play.argument(0))));
+        assertThat(errorOf(client.ask(Names.host(2), "kill", bob))).isEqualTo("IllegalAct");
     }
 
     @Test
