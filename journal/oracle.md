@@ -60,6 +60,12 @@ found its two cycle bugs within minutes. The bare kernels could not find the bug
 kernel, because their scripted client does not take the library's shortcuts. The whole cluster showed it in its first 200
 seeds.
 
+## Figures
+
+Seeds 1 to 100,000 passed on whole clusters at commit 9dea607: 17,817,039 deliveries and 1,452,248 faults, at about 34 ms
+of processor time a seed. Seeds 0 to 29,999 passed on bare kernels, at about 13 ms. The oracle's, the kernel's and the random
+runs' tests together take 94 s on two cores.
+
 ## What went wrong in the checks themselves
 
 - A kernel that loops inside one step never returns to the simulated clock, so no simulated limit notices. The survey
