@@ -26,7 +26,7 @@ quickly. The error number differs from a real full disk's.
 
 No wrong answer, in any run with three replicas. It found a cost. A leader whose disk failed delayed chains by 1.6 to 3.0 s, against 1.0 s
 for one that was frozen and 0.4 s for one that was killed, although it was the only one of the three that knew that something was wrong. It stepped
-down in silence, with its connections open, so the others waited for timeouts. It now tells its followers, and lets its clients go.
+down in silence, with its connections open, so the others waited for timeouts. It now tells its followers, and lets its clients go, and the worst of 33 such faults cost 0.5 s.
 
 In the first runs a fault lasted four seconds at most, and the worst chain often equalled the fault's length, which looked like no failover at
 all. `--hold 12` showed that it was only slow.
