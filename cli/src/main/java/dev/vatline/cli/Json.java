@@ -1,5 +1,8 @@
 package dev.vatline.cli;
 
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -9,9 +12,21 @@ public final class Json {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
+    private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+
     private Json() {}
 
     public static String line(Object value) {
-        return MAPPER.writeValueAsString(value);
+        return harmless(MAPPER.writeValueAsString(value));
+    }
+
+    /** The same JSON, with escapes for the characters that it allows in strings but that could steer a terminal. */
+    public static String harmless(String json) {
+        return UNPRINTABLE
+                .matcher(json)
+                .replaceAll(found -> found.group()
+                        .chars()
+                        .mapToObj(unit -> "\\\\u" + HexFormat.of().toHexDigits((char) unit))
+                        .collect(Collectors.joining()));
     }
 }

@@ -1,11 +1,16 @@
 package dev.vatline.cli;
 
+import dev.vatline.cli.admin.BreakCommand;
+import dev.vatline.cli.admin.CyclesCommand;
 import dev.vatline.cli.admin.FailuresCommand;
+import dev.vatline.cli.admin.InspectCommand;
 import dev.vatline.cli.admin.NodeCommand;
 import dev.vatline.cli.admin.NodesCommand;
 import dev.vatline.cli.admin.OverrideCommand;
+import dev.vatline.cli.admin.PromisesCommand;
 import dev.vatline.cli.admin.StatusCommand;
 import dev.vatline.cli.admin.TokenCommand;
+import dev.vatline.cli.admin.WhyCommand;
 import dev.vatline.cli.bench.BenchCommand;
 import dev.vatline.cli.cluster.AuthorityCommand;
 import dev.vatline.cli.cluster.ChaosCommand;
@@ -52,6 +57,11 @@ public final class Main {
             EnvCommand.class,
             NodeCommand.class,
             StatusCommand.class,
+            WhyCommand.class,
+            PromisesCommand.class,
+            InspectCommand.class,
+            BreakCommand.class,
+            CyclesCommand.class,
             FailuresCommand.class,
             NodesCommand.class,
             OverrideCommand.class,

@@ -59,6 +59,9 @@ final class Held implements Handle {
     /** For a promise that follows a completion stage: completes once its resolution has been submitted. */
     volatile @Nullable CompletableFuture<Void> decided;
 
+    /** Its latest name in the kernel, for messages only. Another thread may see it late. */
+    long shownName;
+
     private final Scope scope;
     private final long name;
     private final boolean collectable;
@@ -82,6 +85,11 @@ final class Held implements Handle {
     @Override
     public Scope scope() {
         return scope;
+    }
+
+    @Override
+    public String show() {
+        return shownName == Names.NONE ? "(not sent yet)" : Names.show(shownName);
     }
 
     boolean isBound() {

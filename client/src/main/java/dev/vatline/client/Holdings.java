@@ -69,6 +69,7 @@ final class Holdings {
 
     /** Records that the kernel holds a name for this handle, or will once {@code request} is saved. */
     void bind(Held held, long kernelName, int times, long request) {
+        held.shownName = kernelName;
         held.claim.kernelName = kernelName;
         held.claim.times = times;
         held.claim.request = request;

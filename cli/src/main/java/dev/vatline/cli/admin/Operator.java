@@ -8,6 +8,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** A command's way to its cluster. A refusal becomes an exception, whose message is what the user sees. */
@@ -39,6 +41,10 @@ final class Operator implements AutoCloseable {
                 throw new IllegalStateException("the cluster did not answer: " + Labels.printable(reason));
             default -> expected.cast(reply);
         };
+    }
+
+    Probe probe(Probe.Progress progress) {
+        return new Probe(client, CompletableFuture::join, progress);
     }
 
     void amend(Amendment amendment) {

@@ -2,6 +2,7 @@ package dev.vatline.cli.programs;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.cli.Json;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.runtime.value.References;
@@ -19,6 +20,12 @@ import picocli.CommandLine.Parameters;
             "A word that is not JSON is a string. {\"$vat\": \"NAME\"} is a reference to a vat.",
             "The word 'then' calls the result, in the same trip:",
             "  vatline call bank open ann then deposit 500"
+        },
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:The call returned.",
+            "1:It failed or timed out, or the cluster cannot be reached.",
+            "2:The command line is wrong."
         })
 public final class CallCommand extends Connected {
     private static final String THEN = "then";
@@ -50,6 +57,6 @@ public final class CallCommand extends Connected {
                 rest = rest.subList(end + 1, rest.size());
             }
         });
-        System.out.println(JsonValues.show(await(client, result)));
+        System.out.println(Json.harmless(JsonValues.show(await(client, result))));
     }
 }

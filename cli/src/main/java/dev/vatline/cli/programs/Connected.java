@@ -5,10 +5,14 @@ import dev.vatline.api.Promise;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.client.Client;
+import dev.vatline.node.charter.Labels;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -16,6 +20,8 @@ import picocli.CommandLine.Option;
 
 /** A command that asks the cluster for something as a client, and prints the answer. */
 abstract class Connected implements Callable<Integer> {
+    private static final int QUIET_SECONDS = 3;
+
     /** A failure, as {@code --json} prints it. */
     record Failed(Failure.Certainty certainty, String type, String message, String origin) {}
 
@@ -44,13 +50,21 @@ abstract class Connected implements Callable<Integer> {
             String text = failure.message().contains("\n")
                     ? failure.type() + ":\n  " + failure.message().replace("\n", "\n  ")
                     : failure.getMessage();
-            System.err.println("vatline: " + text.replaceAll("[\\p{Cc}&&[^\n]]", "?"));
+            System.err.println("vatline: " + text.lines().map(Labels::harmless).collect(Collectors.joining("\n")));
             return ExitCode.SOFTWARE;
         }
     }
 
     final <T extends @Nullable Object> T await(Client client, Promise<T> promise) {
-        return client.await(promise, Duration.ofSeconds(timeoutSeconds));
+        CompletableFuture<Void> slow =
+                new CompletableFuture<Void>().completeOnTimeout(null, QUIET_SECONDS, TimeUnit.SECONDS);
+        var _ = slow.thenRun(
+                () -> System.err.println("Still waiting for " + promise + ". 'vatline why' shows what for."));
+        try {
+            return client.await(promise, Duration.ofSeconds(timeoutSeconds));
+        } finally {
+            slow.cancel(false);
+        }
     }
 
     final void print(Object result, String forPeople) {

@@ -5,6 +5,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.cli.admin.Columns;
+import dev.vatline.cli.admin.VatSizesCommand;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.kernel.turn.Names;
@@ -19,12 +20,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Creates, lists and ends named vats. */
+/** Creates, lists and ends named vats. With no subcommand, it shows their sizes. */
 @Command(
         name = "vats",
-        description = "Create, list and end vats.",
+        description = "Show the sizes and backlogs of vats and clients, or create, list and end vats.",
         subcommands = {VatsCommand.Create.class, VatsCommand.ListSome.class, VatsCommand.End.class})
-public final class VatsCommand {
+public final class VatsCommand extends VatSizesCommand {
     private static final int PAGE = 1000;
 
     @Command(name = "create", description = "Create a vat from a class of a deployed program.")

@@ -3,7 +3,6 @@ package dev.vatline.gateway.call;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.runtime.value.Handle;
 import dev.vatline.runtime.value.References;
 import dev.vatline.runtime.value.Values;
@@ -74,7 +73,7 @@ public final class JsonValues {
         return MAPPER.writeValueAsString(transform(result, value -> {
             Handle handle = References.handleOf(value);
             if (handle != null) {
-                return Map.of("$reference", Names.show(handle.name()));
+                return Map.of("$reference", handle.show());
             }
             return value instanceof Promise<?> settled ? settled.get() : value;
         }));

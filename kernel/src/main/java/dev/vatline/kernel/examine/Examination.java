@@ -48,7 +48,8 @@ public final class Examination {
         Deque<Range> rest = new ArrayDeque<>(query.ranges());
         while (!rest.isEmpty() && !isFull()) {
             Range range = rest.removeFirst();
-            byte[] next = query.sieve() == Query.Sieve.HOLDERS ? leap(range) : walk(range);
+            byte[] next =
+                    query.sieve() == Query.Sieve.HOLDERS && range.space() == Space.ENTRIES ? leap(range) : walk(range);
             if (next != null) {
                 rest.addFirst(new Range(range.space(), next, range.to()));
             }

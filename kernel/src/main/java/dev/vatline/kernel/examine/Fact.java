@@ -184,7 +184,8 @@ public sealed interface Fact {
             implements Fact {}
 
     /** An object whose turns are held back. */
-    record Paced(long object, int connection, long debtBytes, long calls, long continuations) implements Fact {}
+    record Paced(long vat, long object, int connection, long debtBytes, long calls, long continuations)
+            implements Fact {}
 
     /** The link to a peer. {@code stalledMillis} is how long this leader has had no acknowledgment that it is owed. */
     record Outgoing(int peer, long frames, long bytes, long stalledMillis) implements Fact {}

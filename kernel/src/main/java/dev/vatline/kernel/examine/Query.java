@@ -20,7 +20,7 @@ public record Query(List<Range> ranges, Sieve sieve, long subject, String prefix
         ALL,
         /** Those that {@linkplain Fact#concerns concern} the subject. */
         CONCERNING,
-        /** Rows whose minor key is the subject. It costs a step for each major key, however many rows that has. */
+        /** Of c-lists, only the subject's entries. It costs a step for each holder, however much that holds. */
         HOLDERS,
         /** The promises that have waited longest. */
         OLDEST,

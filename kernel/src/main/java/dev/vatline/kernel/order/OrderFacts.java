@@ -48,8 +48,8 @@ public final class OrderFacts {
         };
     }
 
-    public static Fact.Paced paced(long object, Debt debt, long calls, long continuations) {
-        return new Fact.Paced(object, debt.connection, debt.bytes, calls, continuations);
+    public static Fact.Paced paced(Key key, Debt debt, long calls, long continuations) {
+        return new Fact.Paced(key.major(), key.minor(), debt.connection, debt.bytes, calls, continuations);
     }
 
     private static Fact.Home home(long promise, Place place) {

@@ -75,8 +75,7 @@ record VatFacts(Store store, Settings settings, Links links, Sessions sessions, 
             case OPEN_CALLS, PACED_CALLS -> List.of(Frames.at(space, key.major(), key.minor(), Call.readFields(in)));
             case PACES -> {
                 Pacing.Pace pace = Pacing.Pace.read(in);
-                yield List.of(
-                        OrderFacts.paced(key.minor(), pace.debt, pace.calls.length(), pace.continuations.length()));
+                yield List.of(OrderFacts.paced(key, pace.debt, pace.calls.length(), pace.continuations.length()));
             }
             default -> OrderFacts.read(settings.caps(), space, key, in, valueBytes);
         };

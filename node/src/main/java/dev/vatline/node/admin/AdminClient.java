@@ -10,6 +10,7 @@ import dev.vatline.platform.wire.ToNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Puts operators' requests to a cluster, trying its addresses in turn. It keeps no connection between requests. */
 public final class AdminClient {
@@ -33,6 +34,15 @@ public final class AdminClient {
         this.dialer = dialer;
         this.addresses = List.copyOf(addresses);
         this.token = token;
+    }
+
+    /** A client that tries some other addresses before this one's. */
+    public AdminClient startingAt(List<Address> first) {
+        return new AdminClient(
+                loop,
+                dialer,
+                Stream.concat(first.stream(), addresses.stream()).distinct().toList(),
+                token);
     }
 
     public CompletableFuture<AdminReply> ask(AdminRequest request) {

@@ -15,6 +15,11 @@ public final class Labels {
     public static String printable(String text) {
         int limit = 400;
         String start = text.length() > limit ? text.substring(0, limit) + "..." : text;
-        return start.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
+        return harmless(start);
+    }
+
+    /** Text from outside, of any length, with nothing in it that could steer a terminal. */
+    public static String harmless(String text) {
+        return text.replaceAll("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "?");
     }
 }

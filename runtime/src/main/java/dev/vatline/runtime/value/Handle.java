@@ -1,11 +1,18 @@
 package dev.vatline.runtime.value;
 
+import dev.vatline.kernel.turn.Names;
+
 /**
  * A name as one {@link Scope} holds it. Every reference, promise and resolver that a program has keeps its handle
  * reachable, so a client can release the name when the handle is collected.
  */
 public interface Handle {
     long name();
+
+    /** The name by which the kernels, and so an operator, know it. */
+    default String show() {
+        return Names.show(name());
+    }
 
     Scope scope();
 }

@@ -84,7 +84,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
             return switch (method.getName()) {
                 case "equals" -> equals(list.getFirst());
                 case "hashCode" -> hashCode();
-                default -> value.describe() + " " + Names.show(handle.name());
+                default -> value.describe() + " " + handle.show();
             };
         }
         RemoteMethod remote = RemoteType.of(((Shape.RemoteOf) value).type()).method(method);
@@ -107,7 +107,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
 
     @Override
     public String toString() {
-        return "promise " + Names.show(handle.name());
+        return "promise " + handle.show();
     }
 
     private @Nullable Outcome outcome() {

@@ -2,7 +2,6 @@ package dev.vatline.runtime.value;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Resolver;
-import dev.vatline.kernel.turn.Names;
 import java.lang.ref.Reference;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +52,6 @@ final class NamedResolver<T extends @Nullable Object> implements Resolver<T> {
 
     @Override
     public String toString() {
-        return "resolver " + Names.show(handle.name());
+        return "resolver " + handle.show();
     }
 }

@@ -1,0 +1,122 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.cli.ClusterOptions;
+import dev.vatline.cli.Json;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.node.diagnosis.Breaker;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.Words;
+import java.io.IOException;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** A command that reads the kernels' rows, and prints what it found as text or as JSON. */
+abstract class Diagnosis<T> implements Callable<Integer> {
+    static final String EXIT_HEADING = "%nExit codes:%n";
+    static final String FAILED = "1:The cluster cannot be reached, or the token has no right to administer.";
+    static final String MISUSED = "2:The command line is wrong.";
+    static final String INCOMPLETE_LIST = "3:Some kernels did not answer, so the list is incomplete.";
+
+    /** The exit code for an answer that needs attention. */
+    static final int ATTENTION = 3;
+
+    /** The exit code for a name that names nothing. */
+    static final int NOT_FOUND = 4;
+
+    private static final long PROGRESS_NANOS = 2_000_000_000L;
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    private long saidNanos = System.nanoTime();
+
+    /** Reads a promise's name from the command line. */
+    static final class PromiseName implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return name(text, Names.Kind.PROMISE);
+        }
+    }
+
+    /** Reads how many rows to show. */
+    static final class Limit implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            if (!text.matches("[1-9][0-9]{0,3}|10000")) {
+                throw new TypeConversionException("it must be from 1 to 10000");
+            }
+            return Integer.valueOf(text);
+        }
+    }
+
+    abstract T gather(Probe probe);
+
+    abstract void print(T result);
+
+    abstract int exitCode(T result);
+
+    @Override
+    public final Integer call() throws IOException {
+        try (Operator operator = new Operator(cluster)) {
+            Probe probe = operator.probe(this::progress);
+            T result = gather(probe);
+            if (json) {
+                System.out.println(Json.line(result));
+            } else {
+                print(result);
+            }
+            if (!probe.silentKernels().isEmpty()) {
+                System.err.println(Labels.printable("vatline: these kernels did not answer: " + probe.silentKernels()));
+            }
+            return exitCode(result);
+        } catch (NoSuchElementException missing) {
+            return refuse(missing, NOT_FOUND);
+        } catch (Breaker.Declined declined) {
+            return refuse(declined, ATTENTION);
+        } catch (IllegalStateException failure) {
+            return refuse(failure, ExitCode.SOFTWARE);
+        }
+    }
+
+    static long name(String text, Names.Kind kind) {
+        try {
+            return Words.name(text, kind);
+        } catch (IllegalArgumentException wrong) {
+            throw new TypeConversionException(wrong.getMessage());
+        }
+    }
+
+    /** Prints a line in which programs and clients may have chosen some of the words. */
+    static void say(String line) {
+        System.out.println(Labels.harmless(line));
+    }
+
+    private int refuse(RuntimeException cause, int exitCode) {
+        String message = String.valueOf(cause.getMessage());
+        if (json) {
+            System.out.println(Json.line(Map.of("error", message)));
+        }
+        System.err.println("vatline: " + Labels.harmless(message));
+        return exitCode;
+    }
+
+    private void progress(long rows, int kernelsLeft) {
+        if (System.nanoTime() - saidNanos >= PROGRESS_NANOS) {
+            saidNanos = System.nanoTime();
+            System.err.println("Read " + Words.count(rows, "row") + " so far"
+                    + (kernelsLeft == 0
+                            ? "."
+                            : ", with more to come from " + Words.count(kernelsLeft, "kernel") + "."));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.Promises;
+import dev.vatline.node.diagnosis.Words;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** {@code vatline promises}. */
+@Command(
+        name = "promises",
+        description = "List the unresolved promises, oldest or largest first.",
+        exitCodeListHeading = Diagnosis.EXIT_HEADING,
+        exitCodeList = {"0:Every kernel answered.", Diagnosis.FAILED, Diagnosis.MISUSED, Diagnosis.INCOMPLETE_LIST})
+public final class PromisesCommand extends Diagnosis<Promises> {
+    @Option(names = "--largest", description = "Put first those with the most bytes queued behind them.")
+    private boolean largest;
+
+    @Option(names = "--limit", paramLabel = "N", converter = Limit.class, description = "How many to show.")
+    private int limit = 20;
+
+    @Override
+    Promises gather(Probe probe) {
+        return Promises.list(probe, largest ? Query.Sieve.LARGEST : Query.Sieve.OLDEST, limit);
+    }
+
+    @Override
+    void print(Promises list) {
+        Columns columns = new Columns("PROMISE", "KERNEL", "AGE", "QUEUED", "SIZE", "WAITS FOR", "A HOLDER");
+        for (Promises.Row row : list.promises()) {
+            columns.add(
+                    row.promise(),
+                    row.kernel(),
+                    Words.time(row.ageMillis()),
+                    row.queuedFrames(),
+                    Words.size(row.queuedBytes()),
+                    row.waitsFor(),
+                    row.holder());
+        }
+        System.out.print(list.promises().isEmpty() ? "No promise is waiting." + System.lineSeparator() : columns);
+    }
+
+    @Override
+    int exitCode(Promises list) {
+        return list.silentKernels().isEmpty() ? ExitCode.OK : ATTENTION;
+    }
+}

@@ -1,0 +1,202 @@
+package dev.vatline.node.diagnosis;
+
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Page;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.platform.wire.ClusterMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Puts queries to a cluster's kernels for one diagnosis, and remembers which were silent. Its methods wait. */
+public final class Probe {
+    /** Waits for a reply: by blocking, or by running a simulation. */
+    public interface Waiter {
+        AdminReply await(CompletableFuture<AdminReply> reply);
+    }
+
+    /** Hears how long work is going, after each page. */
+    public interface Progress {
+        void read(long rows, int kernelsLeft);
+    }
+
+    private static final int AT_ONCE = 24;
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+    private record Asked(int kernel, Query query, CompletableFuture<AdminReply> reply) {}
+
+    private final AdminClient client;
+    private final Waiter waiter;
+    private final Progress progress;
+    private final Map<Integer, Long> clocks = new HashMap<>();
+    private final Map<Integer, AdminClient> routes = new HashMap<>();
+    private final Set<Integer> silent = new TreeSet<>();
+    private final AdminReply.Reports reports;
+    private final Health health;
+    private long rowsRead;
+
+    /** Throws {@link IllegalStateException} if the cluster refuses, or cannot be reached. So may any later use. */
+    public Probe(AdminClient client, Waiter waiter, Progress progress) {
+        this.client = client;
+        this.waiter = waiter;
+        this.progress = progress;
+        reports = switch (waiter.await(client.ask(new AdminRequest.Status()))) {
+            case AdminReply.Reports answer -> answer;
+            case AdminReply other -> throw failure(other);
+        };
+        health = new Health(reports);
+    }
+
+    /** The kernels that did not answer. What they have is missing from the result. */
+    public List<Integer> silentKernels() {
+        return List.copyOf(silent);
+    }
+
+    public long rowsRead() {
+        return rowsRead;
+    }
+
+    List<Integer> kernels() {
+        return reports.map().kernels().stream().map(ClusterMap.Seat::kernel).toList();
+    }
+
+    boolean isSilent(int kernel) {
+        return silent.contains(kernel);
+    }
+
+    /** A kernel and where it runs, such as {@code kernel 3 (us-1)}. */
+    String site(int kernel) {
+        Health.Lead lead = health.lead(kernel);
+        return "kernel " + kernel
+                + (lead == null ? "" : " (" + reports.map().node(lead.node()).name() + ")");
+    }
+
+    List<String> replicas(int kernel) {
+        return holders(kernel).map(node -> reports.map().node(node).name()).toList();
+    }
+
+    /** How long ago a time was, by the clock of the kernel that gave it. */
+    long ageMillis(int kernel, long sinceMillis) {
+        return Math.max(0, clocks.getOrDefault(kernel, sinceMillis) - sinceMillis);
+    }
+
+    <T extends Fact> @Nullable T first(int kernel, Query query, Class<T> type) {
+        List<T> facts = read(kernel, query.atMost(1), type);
+        return facts.isEmpty() ? null : facts.getFirst();
+    }
+
+    <T extends Fact> @Nullable T row(int kernel, Space space, long major, long minor, Class<T> type) {
+        return first(kernel, Query.of(Range.row(space, major, minor)), type);
+    }
+
+    /** Up to the query's limit of facts. */
+    <T extends Fact> List<T> read(int kernel, Query query, Class<T> type) {
+        List<T> facts = new ArrayList<>();
+        sweep(List.of(kernel), query, (_, fact) -> {
+            if (type.isInstance(fact)) {
+                facts.add(type.cast(fact));
+            }
+            return facts.size() < query.limit();
+        });
+        return facts;
+    }
+
+    /** Reads from all the kernels side by side, so that a small one is not behind a large one, while {@code more} says so. */
+    void sweep(Collection<Integer> kernels, Query query, BiPredicate<Integer, Fact> more) {
+        Map<Integer, Query> queries = new LinkedHashMap<>();
+        kernels.forEach(kernel -> queries.put(kernel, query));
+        sweep(queries, more);
+    }
+
+    void sweep(Map<Integer, Query> queries, BiPredicate<Integer, Fact> more) {
+        Deque<Map.Entry<Integer, Query>> unasked = new ArrayDeque<>(queries.entrySet());
+        unasked.removeIf(next -> isSilent(next.getKey()));
+        Deque<Asked> asked = new ArrayDeque<>();
+        while (!unasked.isEmpty() || !asked.isEmpty()) {
+            while (asked.size() < AT_ONCE && !unasked.isEmpty()) {
+                Map.Entry<Integer, Query> next = unasked.remove();
+                asked.add(new Asked(
+                        next.getKey(),
+                        next.getValue(),
+                        route(next.getKey()).ask(new AdminRequest.Examine(next.getKey(), next.getValue()), PATIENCE)));
+            }
+            Asked oldest = asked.remove();
+            Page page = page(oldest);
+            if (page == null) {
+                continue;
+            }
+            for (Fact fact : page.facts()) {
+                if (!more.test(oldest.kernel, fact)) {
+                    return;
+                }
+            }
+            if (!page.rest().isEmpty()) {
+                unasked.add(Map.entry(oldest.kernel, oldest.query.over(page.rest())));
+            }
+            progress.read(rowsRead, unasked.size() + asked.size());
+        }
+    }
+
+    AdminReply ask(int kernel, AdminRequest request) {
+        return waiter.await(route(kernel).ask(request));
+    }
+
+    /** Straight to its leader: the link that an operator asks about may be the one between the kernel and another node. */
+    private AdminClient route(int kernel) {
+        return routes.computeIfAbsent(kernel, _ -> {
+            Health.Lead lead = health.lead(kernel);
+            return client.startingAt(Stream.concat(Stream.ofNullable(lead).map(Health.Lead::node), holders(kernel))
+                    .map(node -> reports.map().node(node).address())
+                    .toList());
+        });
+    }
+
+    private Stream<Integer> holders(int kernel) {
+        return reports.map().kernels().stream()
+                .filter(seat -> seat.kernel() == kernel)
+                .flatMap(seat -> seat.holders().stream());
+    }
+
+    private @Nullable Page page(Asked asked) {
+        return switch (waiter.await(asked.reply)) {
+            case AdminReply.Examined(Page page) -> {
+                clocks.put(asked.kernel, page.timeMillis());
+                rowsRead += page.rowsRead();
+                yield page;
+            }
+            case AdminReply.Unavailable _ -> {
+                silent.add(asked.kernel);
+                yield null;
+            }
+            case AdminReply other -> throw failure(other);
+        };
+    }
+
+    private static IllegalStateException failure(AdminReply reply) {
+        return new IllegalStateException(Labels.printable(
+                switch (reply) {
+                    case AdminReply.Refused(String reason) -> reason;
+                    case AdminReply.Unavailable(String reason) -> "the cluster did not answer: " + reason;
+                    default -> "the cluster gave an answer to something else";
+                }));
+    }
+}

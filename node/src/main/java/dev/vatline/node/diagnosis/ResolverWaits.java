@@ -1,0 +1,156 @@
+package dev.vatline.node.diagnosis;
+
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+
+/** Says who has a resolver, and what they are waiting for. */
+final class ResolverWaits {
+    private static final int SHOWN = 4;
+    private static final int EXAMINED_PROMISES = 10_000;
+
+    private final Why why;
+    private final Probe probe;
+    private final Locator locator;
+    private final Trail trail;
+
+    ResolverWaits(Why why) {
+        this.why = why;
+        probe = why.probe;
+        locator = why.locator;
+        trail = why.trail;
+    }
+
+    void explain(long resolver) {
+        List<Found<Fact.Holding>> holders = locator.holders(resolver).entries().stream()
+                .filter(entry -> entry.fact().mentions() > 0)
+                .toList();
+        // It may have been used already, or be inside a message.
+        Found<Fact.Resting> frame = locator.frame(
+                resolver, it -> it.kind() == Fact.Resting.Kind.RESOLVE || holders.isEmpty(), holders.isEmpty());
+        if (frame != null) {
+            why.frames.explain(frame.kernel(), frame.fact());
+            return;
+        }
+        if (holders.isEmpty()) {
+            why.traffic.notFound(Names.maker(resolver));
+        }
+        holders.stream().limit(SHOWN).forEach(entry -> holder(entry.kernel(), entry.fact()));
+        more(Names.maker(resolver), holders.size() - SHOWN, "more holder");
+    }
+
+    private void holder(int kernel, Fact.Holding entry) {
+        long vat = entry.holder();
+        String who = locator.who(vat);
+        if (entry.isKept()) {
+            why.frames.client(
+                    Wait.Kind.KEPT, vat, why.frames.attendance(vat), who + " has the resolver, and must decide");
+            return;
+        }
+        Query mentions = Query.of(
+                Query.Sieve.CONCERNING,
+                entry.name(),
+                List.of(Range.under(Space.CONTINUATIONS, vat), Range.under(Space.STATES, vat)));
+        List<Fact> keepers = probe.read(kernel, mentions.atMost((int) Math.min(entry.mentions(), SHOWN)), Fact.class);
+        for (Fact keeper : keepers) {
+            if (keeper instanceof Fact.Continuing step) {
+                continuation(kernel, vat, step);
+            } else if (keeper instanceof Fact.Saved object) {
+                trail.add(
+                        Wait.Kind.KEPT,
+                        kernel,
+                        object.owner(),
+                        null,
+                        who + " must decide: its object " + Names.show(object.owner()) + " ("
+                                + Words.label(object.value())
+                                + ") keeps the resolver in a field, until some call uses it");
+            }
+        }
+        if (keepers.isEmpty()) {
+            trail.add(
+                    Wait.Kind.KEPT,
+                    kernel,
+                    vat,
+                    null,
+                    who
+                            + (Names.isPromise(vat)
+                                    ? " contains the resolver"
+                                    : " must decide: it keeps the resolver in a table or in a settled promise, until some call uses it"));
+        }
+    }
+
+    private void continuation(int kernel, long vat, Fact.Continuing step) {
+        String what = locator.who(vat) + " must decide, in the step " + Names.show(step.object()) + "."
+                + Words.label(step.message()) + "()";
+        long ageMillis = probe.ageMillis(kernel, step.sinceMillis());
+        boolean hasDeadline = step.deadlineMillis() != Act.Await.NEVER;
+        String deadline =
+                hasDeadline ? Instant.ofEpochMilli(step.deadlineMillis()).toString() : "";
+        boolean isDue = step.missing() == 0 || (hasDeadline && probe.ageMillis(kernel, step.deadlineMillis()) > 0);
+        if (step.hasFailed()) {
+            trail.add(
+                    Wait.Kind.CONTINUATION,
+                    kernel,
+                    step.id(),
+                    ageMillis,
+                    what + ", which failed: `vatline failures` can retry it");
+        } else if (step.awaitsCut()) {
+            trail.add(
+                    Wait.Kind.CONTINUATION,
+                    kernel,
+                    step.id(),
+                    ageMillis,
+                    what + ", which runs only if a connection is cut");
+        } else if (isDue) {
+            trail.add(
+                    Wait.Kind.CONTINUATION,
+                    kernel,
+                    step.id(),
+                    ageMillis,
+                    what + ", which is ready to run",
+                    () -> why.traffic.paced(vat, step.object(), "the step"));
+        } else if (step.promises().length == 0) {
+            trail.add(Wait.Kind.TIMER, kernel, step.id(), ageMillis, what + ", which runs at " + deadline);
+        } else {
+            trail.add(
+                    Wait.Kind.CONTINUATION,
+                    kernel,
+                    step.id(),
+                    ageMillis,
+                    what + ", which waits for " + step.missing() + " of "
+                            + Words.count(step.promises().length, "promise")
+                            + (hasDeadline ? ", or until " + deadline : ""),
+                    () -> awaited(kernel, vat, step.promises()));
+        }
+    }
+
+    private void awaited(int kernel, long vat, long[] promises) {
+        List<Range> rows = Arrays.stream(promises)
+                .limit(EXAMINED_PROMISES)
+                .mapToObj(promise -> Range.row(Space.ENTRIES, vat, promise))
+                .toList();
+        List<Fact.Holding> untold =
+                probe
+                        .read(
+                                kernel,
+                                Query.of(Query.Sieve.ALL, Names.NONE, rows).withValues(0),
+                                Fact.Holding.class)
+                        .stream()
+                        .filter(Fact.Holding::isUnresolved)
+                        .toList();
+        untold.stream().limit(SHOWN).forEach(entry -> why.entry(kernel, entry));
+        more(kernel, (long) untold.size() - SHOWN + Math.max(0, promises.length - EXAMINED_PROMISES), "more promise");
+    }
+
+    private void more(int kernel, long count, String noun) {
+        if (count > 0) {
+            trail.add(Wait.Kind.MORE, kernel, Names.NONE, null, "and " + Words.count(count, noun));
+        }
+    }
+}

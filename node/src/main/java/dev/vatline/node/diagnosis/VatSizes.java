@@ -1,0 +1,159 @@
+package dev.vatline.node.diagnosis;
+
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.Names;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Vats and clients' sessions, with what they have saved and what waits for them. */
+public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) {
+    private static final int MOST_VATS = 2_000_000;
+
+    /** Which come first. */
+    public enum Order {
+        NAME,
+        SIZE,
+        BACKLOG
+    }
+
+    /**
+     * One vat.
+     *
+     * @param references the entries of its c-list
+     * @param savedBytes its objects' fields and tables, its c-list and its continuations
+     * @param inbox mail that it has not read, and continuations that are ready to run
+     * @param heldBack calls that wait for a paced object, or for a client's answer
+     * @param undeliveredBytes what it has sent that is still under way. Below the soft limit, this is an estimate.
+     */
+    public record Row(
+            String name,
+            String id,
+            boolean isClient,
+            String program,
+            int kernel,
+            long objects,
+            long tableRows,
+            long references,
+            long continuations,
+            long savedBytes,
+            long inbox,
+            long heldBack,
+            long undeliveredBytes,
+            boolean isPaced,
+            boolean isCut) {}
+
+    private static final class Sums {
+        final Map<Space, Long> rows = new EnumMap<>(Space.class);
+        Fact.@Nullable Hosted vat;
+        long savedBytes;
+        long heldBack;
+        long undeliveredBytes;
+        boolean isPaced;
+        boolean isCut;
+
+        Row row(Fact.Hosted it) {
+            return new Row(
+                    it.name(),
+                    Names.show(it.id()),
+                    it.isSession(),
+                    it.program(),
+                    Names.maker(it.id()),
+                    rows.getOrDefault(Space.STATES, 0L),
+                    rows.getOrDefault(Space.OBJECT_ROWS, 0L),
+                    rows.getOrDefault(Space.ENTRIES, 0L),
+                    rows.getOrDefault(Space.CONTINUATIONS, 0L),
+                    savedBytes,
+                    it.inboxLength() + it.notices(),
+                    heldBack,
+                    undeliveredBytes,
+                    isPaced,
+                    isCut);
+        }
+    }
+
+    /** {@code withSizes} reads all that the vats' kernels have saved. Without it, the sizes are zero. */
+    public static VatSizes list(Probe probe, String prefix, Order order, int limit, boolean withSizes) {
+        Map<Long, Sums> sums = new HashMap<>();
+        Set<Integer> kernels = new TreeSet<>();
+        probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(prefix), (kernel, fact) -> {
+            if (fact instanceof Fact.Hosted vat && vat.id() != Names.systemVat(kernel)) {
+                sums.computeIfAbsent(vat.id(), _ -> new Sums()).vat = vat;
+                kernels.add(kernel);
+            }
+            if (sums.size() > MOST_VATS) {
+                throw new IllegalStateException("there are over " + MOST_VATS + " vats: give a prefix");
+            }
+            return true;
+        });
+        probe.sweep(
+                kernels,
+                Query.of(Range.all(Space.CONNECTIONS), Range.all(Space.PACES), Range.all(Space.SESSIONS)),
+                (_, fact) -> add(fact, sums));
+        if (withSizes) {
+            List<Range> saved = Stream.of(Space.STATES, Space.OBJECT_ROWS, Space.ENTRIES, Space.CONTINUATIONS)
+                    .map(Range::all)
+                    .toList();
+            probe.sweep(kernels, Query.of(Query.Sieve.TOTALS, Names.NONE, saved), (_, fact) -> add(fact, sums));
+        }
+        Comparator<Row> byName =
+                Comparator.comparing(Row::isClient).thenComparing(Row::name).thenComparing(Row::id);
+        Comparator<Row> first = switch (order) {
+            case NAME -> byName;
+            case SIZE -> Comparator.comparingLong(Row::savedBytes).reversed().thenComparing(byName);
+            case BACKLOG ->
+                Comparator.<Row>comparingLong(row -> row.inbox + row.heldBack)
+                        .thenComparingLong(Row::undeliveredBytes)
+                        .reversed()
+                        .thenComparing(byName);
+        };
+        return new VatSizes(
+                sums.values().stream()
+                        .map(it -> it.row(Objects.requireNonNull(it.vat)))
+                        .sorted(first)
+                        .limit(limit)
+                        .toList(),
+                sums.size(),
+                probe.silentKernels());
+    }
+
+    private static boolean add(Fact fact, Map<Long, Sums> all) {
+        switch (fact) {
+            case Fact.Total total ->
+                update(all, total.vat(), sums -> {
+                    sums.rows.merge(total.space(), total.rows(), Long::sum);
+                    sums.savedBytes += total.bytes();
+                });
+            case Fact.Flow flow ->
+                update(all, flow.vat(), sums -> {
+                    sums.undeliveredBytes += flow.undeliveredBytes();
+                    sums.isPaced |= flow.isPaced();
+                    sums.isCut |= flow.isCut();
+                });
+            case Fact.Paced pace ->
+                update(all, pace.vat(), sums -> {
+                    sums.heldBack += pace.calls();
+                    sums.isPaced = true;
+                });
+            case Fact.Attendance client -> update(all, client.session(), sums -> sums.heldBack += client.openCalls());
+            default -> {}
+        }
+        return true;
+    }
+
+    private static void update(Map<Long, Sums> all, long vat, Consumer<Sums> change) {
+        Optional.ofNullable(all.get(vat)).ifPresent(change);
+    }
+}
