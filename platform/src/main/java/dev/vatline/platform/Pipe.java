@@ -1,8 +1,9 @@
 package dev.vatline.platform;
 
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
 /** One end of a client's connection to a node in the same process. Packets go from loop to loop, and are not copied. */
 public final class Pipe implements Accepted {
     private final Queue<byte[]> inbox = new ArrayDeque<>();
