@@ -29,7 +29,8 @@ busy machine.
 
 The second run showed more: a wait for a cut that is made before the cut, a cut that carries through resolution, a full
 link, a client that answers with a reference that it does not hold, and a result that is too large after its call has
-run. Each has a test now. The table is from before those.
+run. Each has a test now. The table is from before those. A third run, over only five of the classes that had these gaps, caught 213
+of 218 mutants.
 
 ## What still survives
 
