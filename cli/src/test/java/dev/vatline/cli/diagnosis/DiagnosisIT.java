@@ -45,8 +45,7 @@ class DiagnosisIT {
     @BeforeEach
     void start() throws Exception {
         cluster = LocalCluster.start(ClusterPlan.of(3).replicas(1).heapMebibytes(1024));
-        client = Client.connect(
-                cluster.operatorOptions().named("teller" + ESCAPES).onKernel(0));
+        client = Client.connect(cluster.operatorOptions().named("teller").onKernel(0));
         token = cluster.operatorOptions().token();
         ann = client.await(
                 client.create("ann", Hoard.class, Blueprint.of(Hoarder.class).onKernel(1)));
