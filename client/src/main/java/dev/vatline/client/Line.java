@@ -27,6 +27,8 @@ final class Line implements Connection.Listener {
 
     /** What the line tells its session. */
     interface Owner {
+        void dialling();
+
         /** A connection to the kernel has started, and nothing has been sent on it. */
         void opened();
 
@@ -67,6 +69,7 @@ final class Line implements Connection.Listener {
         hangUp();
         address = route.next();
         pulse.dialled();
+        owner.dialling();
         Connection dialled = environment.dialer().dial(address, environment.loop(), this);
         connection = dialled;
         dialled.send(new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion()).encode());
@@ -95,6 +98,16 @@ final class Line implements Connection.Listener {
         return open;
     }
 
+    /** Whether it is open, and needs no pulse to say that it still is. */
+    boolean isSure() {
+        return open && connection != null && connection.isLocal();
+    }
+
+    /** Keeps the node from closing a connection that has had nothing to say. */
+    void ping() {
+        send(new ToNode.Ping());
+    }
+
     /** Why the last connection ended. */
     String trouble() {
         return trouble;
@@ -114,7 +127,7 @@ final class Line implements Connection.Listener {
         }
         switch (pulse.tick(connection.backlogBytes())) {
             case WAIT -> {}
-            case PING -> send(new ToNode.Ping());
+            case PING -> ping();
             case GIVE_UP -> {
                 suspect = address;
                 suspectedNanos = environment.loop().steadyNanos();

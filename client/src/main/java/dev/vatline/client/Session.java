@@ -31,6 +31,9 @@ final class Session implements Line.Owner {
     /** How long a new session waits for its kernel, if any other would do. */
     private static final int TICKS_TO_CHOOSE_AGAIN = 50;
 
+    /** A gateway has thousands of sessions in its node's own process. Those that owe nothing tick only this often. */
+    private static final long DOZE_NANOS = 15_000_000_000L;
+
     /** How long to wait for the kernel to confirm a departure. If it never hears, the session expires. */
     private static final long LEAVE_NANOS = 3_000_000_000L;
 
@@ -56,6 +59,7 @@ final class Session implements Line.Owner {
     private long incarnation;
     private boolean resuming;
     private boolean attached;
+    private boolean isDozing;
     private boolean holdsEvents;
     private boolean leaving;
     private boolean leaveSent;
@@ -132,6 +136,11 @@ final class Session implements Line.Owner {
         unbound.clear();
         ready.completeExceptionally(Outcomes.toFailure(reason));
         ended.complete(reason);
+    }
+
+    @Override
+    public void dialling() {
+        wake();
     }
 
     @Override
@@ -224,6 +233,11 @@ final class Session implements Line.Owner {
     }
 
     private void tick() {
+        isDozing = attached && line.isSure() && scope.holdings.debtCount() == 0 && !receipts.isOwed(true);
+        if (isDozing) {
+            ticker = environment.loop().schedule(DOZE_NANOS, () -> guard(this::keepAlive));
+            return;
+        }
         ticker = environment.loop().schedule(Pulse.TICK_NANOS, () -> guard(this::tick));
         line.tick();
         if (!resuming && options.session() == null && ++ticksUnattached % TICKS_TO_CHOOSE_AGAIN == 0) {
@@ -231,6 +245,19 @@ final class Session implements Line.Owner {
         }
         scope.holdings.collect();
         flush(true);
+    }
+
+    private void keepAlive() {
+        line.ping();
+        tick();
+    }
+
+    private void wake() {
+        if (isDozing && ticker != null && !ended.isDone()) {
+            isDozing = false;
+            ticker.cancel();
+            ticker = environment.loop().schedule(Pulse.TICK_NANOS, () -> guard(this::tick));
+        }
     }
 
     private void chooseAgain() {
@@ -242,6 +269,7 @@ final class Session implements Line.Owner {
 
     /** Numbers what the program has submitted, and sends it. */
     private void pump() {
+        wake();
         unbound.addAll(scope.intake.take());
         while (!unbound.isEmpty() && bind(unbound.element())) {
             unbound.remove();

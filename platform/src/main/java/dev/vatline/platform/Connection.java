@@ -24,6 +24,11 @@ public interface Connection {
     /** Bytes that were sent and have not left yet. */
     long backlogBytes();
 
+    /** Whether the other side is in this process, and so cannot fall silent while this side runs. */
+    default boolean isLocal() {
+        return false;
+    }
+
     /** Closes after what was sent has left, or after a short time if it cannot. */
     void close();
 }

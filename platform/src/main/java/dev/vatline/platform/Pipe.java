@@ -64,6 +64,11 @@ public final class Pipe implements Accepted {
     }
 
     @Override
+    public boolean isLocal() {
+        return true;
+    }
+
+    @Override
     public void close() {
         other.end();
         synchronized (this) {
