@@ -79,7 +79,7 @@ public final class WebPort implements AutoCloseable {
                 new NodeConfig.Identity(config.tls().certificate(), config.tls().key()))) {
             return () -> WebTls.context(identity.certificate(), identity.key());
         }
-        SslContext context = WebTls.context(identity.certificate(), identity.key());
+        SslContext context = WebTls.triedContext(identity.certificate(), identity.key());
         return () -> context;
     }
 }

@@ -1,9 +1,12 @@
 package dev.vatline.cli.web;
 
+import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
+import dev.vatline.examples.settlement.Bank;
+import dev.vatline.examples.settlement.Branch;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -21,6 +24,7 @@ class GatewayIT {
         cluster = LocalCluster.start(ClusterPlan.of(3).heapMebibytes(256));
         try (Client client = Client.connect(cluster.operatorOptions())) {
             Player.createRing(client, 3);
+            client.await(client.create("bank", Bank.class, Blueprint.of(Branch.class)));
         }
     }
 
@@ -30,7 +34,7 @@ class GatewayIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"calls", "tokens", "memory"})
+    @ValueSource(strings = {"calls", "order", "manual", "tokens", "memory"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
     }

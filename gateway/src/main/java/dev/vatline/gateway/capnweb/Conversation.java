@@ -192,10 +192,8 @@ final class Conversation {
         if (slot == null) {
             pulls++;
             outlet.inTurn(() -> answer(Writing.reject(slots, id, Problems.gone())));
-        } else if (!slot.isPulled) {
+        } else if (slots.pull(slot)) {
             pulls++;
-            slot.uses++;
-            slots.pull(slot);
             Evaluation.whenKnown(
                     relay,
                     new Slot.Path(slot, List.of()),
@@ -217,9 +215,7 @@ final class Conversation {
             if (!outlet.isClosed()) {
                 answer(message.get());
             }
-            slot.isPulled = false;
-            slots.mayForget(slot);
-            slots.letGo(List.of(slot));
+            slots.shown(slot);
         });
     }
 

@@ -46,9 +46,6 @@ final class Slot {
     @Nullable
     Handle broken;
 
-    /** Whether JavaScript has asked for its value and not been sent it. */
-    boolean isPulled;
-
     /** Its id while it is in the table of results, or zero. */
     long id;
 

@@ -10,11 +10,13 @@ import dev.vatline.runtime.value.Handle;
 import dev.vatline.runtime.value.Outcomes;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ final class Slots {
     private final Map<Long, Slot> table = new HashMap<>();
 
     private final SequencedSet<Slot> forgettable = new LinkedHashSet<>();
+    private final Set<Slot> pulled = new HashSet<>();
     private long lastResult;
     private long lastReference;
     private int unsettled;
@@ -131,14 +134,26 @@ final class Slots {
 
     void mayForget(Slot slot) {
         boolean isPlain = slot.state instanceof Slot.Copied || slot.state instanceof Slot.Failed;
-        if (isPlain && slot.id != 0 && !slot.isPulled) {
+        if (isPlain && slot.id != 0 && !pulled.contains(slot)) {
             forgettable.add(slot);
         }
     }
 
-    void pull(Slot slot) {
-        slot.isPulled = true;
-        forgettable.remove(slot);
+    /** Keeps a slot until it has been {@linkplain #shown shown}. False if it is being kept for that already. */
+    boolean pull(Slot slot) {
+        boolean isNew = pulled.add(slot);
+        if (isNew) {
+            slot.uses++;
+            forgettable.remove(slot);
+        }
+        return isNew;
+    }
+
+    void shown(Slot slot) {
+        if (pulled.remove(slot)) {
+            mayForget(slot);
+            letGo(List.of(slot));
+        }
     }
 
     /** Forgets what it must and can. Returns false if far too much is left: a release may still be on its way. */
@@ -161,6 +176,7 @@ final class Slots {
 
     void releaseAll() {
         List.copyOf(table.keySet()).forEach(this::release);
+        List.copyOf(pulled).forEach(this::shown);
     }
 
     private void remove(long id, Slot slot) {

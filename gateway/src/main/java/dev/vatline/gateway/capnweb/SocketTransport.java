@@ -70,7 +70,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         relay = opener.get();
         conversation = new Conversation(relay, loop, this, budget.share(), trace);
         relay.whenEnded(conversation::abort);
-        loop.schedule(TICK_NANOS, this::tick);
+        scheduleTick();
         socket.read();
     }
 
@@ -172,11 +172,16 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         Objects.requireNonNull(relay).close();
     }
 
+    /** On the whole second, so that one wake-up serves every socket. */
+    private void scheduleTick() {
+        loop.schedule(TICK_NANOS - Math.floorMod(loop.steadyNanos(), TICK_NANOS), this::tick);
+    }
+
     private void tick() {
         if (isOver) {
             return;
         }
-        loop.schedule(TICK_NANOS, this::tick);
+        scheduleTick();
         // While it is the cluster that holds up reading, the other side's silence says nothing.
         quietSeconds = socket.isActive() && socket.isWritable() && !unread.isEmpty() ? 0 : quietSeconds + 1;
         if (!socket.isActive() && quietSeconds >= LINGER_SECONDS) {

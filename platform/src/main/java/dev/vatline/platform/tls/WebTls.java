@@ -1,5 +1,9 @@
 package dev.vatline.platform.tls;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.file.Path;
@@ -8,6 +12,33 @@ import javax.net.ssl.SSLException;
 /** TLS for browsers and tools. It asks for no certificate of theirs, and its own may come from any authority. */
 public final class WebTls {
     private WebTls() {}
+
+    /** As {@link #context}, and shakes hands with itself, which shows whether the key is the certificate's. */
+    public static SslContext triedContext(Path certificateFile, Path keyFile) {
+        SslContext context = context(certificateFile, keyFile);
+        try {
+            var server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
+            var client = new EmbeddedChannel(SslContextBuilder.forClient()
+                    .trustManager(certificateFile.toFile())
+                    .endpointIdentificationAlgorithm(null)
+                    .build()
+                    .newHandler(ByteBufAllocator.DEFAULT));
+            while (!client.outboundMessages().isEmpty()) {
+                server.writeInbound(client.<ByteBuf>readOutbound());
+                while (!server.outboundMessages().isEmpty()) {
+                    client.writeInbound(server.<ByteBuf>readOutbound());
+                }
+            }
+            client.finishAndReleaseAll();
+            server.finishAndReleaseAll();
+            return context;
+        } catch (SSLException | DecoderException failure) {
+            throw new IllegalArgumentException(
+                    "%s is not the key of %s, or that cannot be used: %s"
+                            .formatted(keyFile, certificateFile, failure.getMessage()),
+                    failure);
+        }
+    }
 
     /** The certificate's file may hold a chain. */
     public static SslContext context(Path certificateFile, Path keyFile) {

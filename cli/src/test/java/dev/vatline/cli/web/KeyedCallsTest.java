@@ -1,0 +1,45 @@
+package dev.vatline.cli.web;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.client.Client;
+import dev.vatline.runtime.value.Packed;
+import dev.vatline.runtime.value.References;
+import dev.vatline.runtime.value.Scope;
+import dev.vatline.runtime.value.Values;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class KeyedCallsTest {
+    private final World world = World.plan().start();
+
+    @Test
+    void aKeyIsKeptThroughAPowerLossForADayAndThenLeavesNothing() {
+        Client client = world.client("east");
+        client.await(client.create("log", Playground.class, Blueprint.of(Player.class, "log")));
+        assertThat(add("east")).isEqualTo(1L);
+
+        world.losePower();
+        world.heal();
+        world.skip(Duration.ofHours(23));
+        assertThat(add("west")).isEqualTo(1L);
+
+        world.skip(Duration.ofHours(2));
+        world.settle();
+        assertThat(add("east")).isEqualTo(2L);
+
+        world.skip(Duration.ofHours(25));
+        world.assertTablesEmpty();
+    }
+
+    private Object add(String region) {
+        try (Client client = world.client(region)) {
+            Scope scope = References.handleOf(client.frontDesk()).scope();
+            Packed message = Packed.of(Values.message("add", List.of("item"), scope), scope);
+            return client.await(client.frontDesk().callOnce("key", "request", "log", List.of(message)));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+# Cap'n Web on top of the Java client
+
+**Problem.** The npm package `capnweb` must work unmodified, and it promises less than Vatline does. Its source shows four
+traps. It delivers a call only once the promises in its arguments resolve, and lets later calls pass. When a result resolves to
+its own object it calls that directly, ahead of calls still under way. It releases a result only when that is awaited or
+disposed of. And it does not count the times that it is sent the same id.
+
+**Shape.** A WebSocket is a session of the Java client's core, running on a web loop with the caller's own token. Rights, caps,
+revocation and failover are therefore not written again. The core gained one class, `Relay`: untyped, never blocking, and with
+counted references in place of the collector's.
+
+## Results as arguments
+
+Cap'n Web replaces a promise in an argument by its value. Vatline passes the promise, which only a parameter that is a reference or a
+`Promise` accepts, and the gateway does not know the parameter's type.
+
+1. *Always pass the promise.* No waiting, but `deposit(account.balance())`, the first thing that a Cap'n Web user tries, fails.
+2. *Pass the value if it is known, and the promise if not.* The same program then works or fails by timing.
+3. *Pass the promise, and retry with the value on `WrongType`.* Later calls overtake the retry.
+4. *Wait in the gateway*, with `promise(x)` to opt out.
+
+The fourth was chosen. One queue for the whole session would keep order, but `log.write(queue.take()); queue.put(1)` would
+deadlock. So a waiting call holds back only those that use or pass its target, compared after resolution, because JavaScript can
+know one object under two ids. My own first test of this hung: I expected a call to pass that shared its target with a call that
+was itself held back. The code was right. With the rule taken out, the random programs of `order.test.js` fail.
+
+In the other direction the gateway never sends a promise or an `import`. It waits for whole values, and returns the caller's
+own objects as fresh stubs. That costs a trip for each call on them, and closes the first two traps.
+
+## Memory
+
+A cap alone would end every long session that makes calls and ignores their results, which is ordinary use. Forgetting by age
+alone would break `const bank = vats.lookup("bank")`. So only results with no references are forgotten, and only under pressure.
+The first version stopped reading when it was over budget. That was wrong: the releases that would have freed the memory were in
+what it did not read. Now only calls that have no result yet stop the reading, and references end the session at one and a half
+times the budget.
+
+## Idempotency keys
+
+The kernel's keys belong to a named session, and a second process with that name takes it over. Two nodes serving one token would
+take it from each other for ever, and a session for each key would leave a directory row for each. So an HTTP key lives at the
+host that its text hashes to, which sends the call itself and keeps the result for a day. That is one more hop: 2,088 keyed calls a
+second against 2,987 plain ones. It also gave a place for a fingerprint, so a key that is reused for another request is refused.
+
+## Timings
+
+`cli/src/test/js/gateway/timings.js`, with Node 20 as the caller and three nodes with three replicas, on a machine of 32 cores whose
+load average was 35 to 70. They show proportions, not limits.
+
+| | |
+|---|---|
+| Small calls on one socket, 1,000 in flight | 37,500 to 54,500 a second |
+| One at a time | 2.2 ms; the Java client took 1.0 |
+| 1 MiB each way, 4 in flight | 23 to 46 a second; the Java client made 31 |
+| 10,000 records each way | 29 to 33 a second |
+| 2,000 sockets, one call in flight on each | 11,200 a second, which fills Node's one core; 10 KB of heap a socket |
+| A new socket and one call | 206 to 272 a second, mostly Node's handshakes |
+
+With three regions of one node, 40 ms between any two and 40 ms from the caller to its node, a chain of ten calls that crosses
+regions nine times has a floor of 440 ms. It took **520 ms** pipelined, 586 ms as a batch (which must look the vat up first) and 1,380 ms with
+each hop awaited. A Java client beside the node took 412 ms, where its floor is 360.
+
+The worst gap was not in any call. 2,000 idle sockets used 250 ms of processor time a second, because each session ticked ten
+times a second and pinged its own process. Sessions on an in-process connection now doze when they owe nothing (57 ms), and
+the sockets' own ticks fall on the same instant (27 ms). I also guessed that Base64 was the cost of large values. The JDK's
+encoder in place of Jackson's changed nothing that I could measure, so it was taken out again.
+
+## The port
+
+Until its first connection the port is one listening socket on a loop that the node has anyway: a running node had loaded no class
+of the gateway or of Netty's HTTP. The first call then took 0.35 s.
