@@ -84,7 +84,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
                 write(new PongWebSocketFrame(frame.content().retain()));
             case PingWebSocketFrame _, PongWebSocketFrame _ -> {}
             case CloseWebSocketFrame _ -> hangUp(WebSocketCloseStatus.NORMAL_CLOSURE, "");
-            default -> conversation().abort(Problems.unsupported("binary WebSocket messages"));
+            default -> conversation().abort(Problems.unknown("BadMessage", "a message must be text, and not binary"));
         }
     }
 
