@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {
             "0:The call returned.",
-            "1:It failed or timed out, or the cluster cannot be reached.",
+            "1:It failed or timed out, an argument is malformed, or the cluster cannot be reached.",
             "2:The command line is wrong."
         })
 public final class CallCommand extends Connected {

@@ -14,9 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** A command that asks the cluster for something as a client, and prints the answer. */
 abstract class Connected implements Callable<Integer> {
@@ -24,6 +27,9 @@ abstract class Connected implements Callable<Integer> {
 
     /** A failure, as {@code --json} prints it. */
     record Failed(Failure.Certainty certainty, String type, String message, String origin) {}
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
 
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
@@ -38,6 +44,12 @@ abstract class Connected implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
+        CommandLine parent = spec.commandLine().getParent();
+        // An option such as --connect would go to `vats` itself, and this command would act on another cluster.
+        if (parent != null && !parent.getParseResult().matchedOptions().isEmpty()) {
+            throw new CommandLine.ParameterException(
+                    spec.commandLine(), "options must come after '" + spec.name() + "'");
+        }
         try (Client client = Client.connect(cluster.operatorOptions())) {
             run(client);
             return ExitCode.OK;

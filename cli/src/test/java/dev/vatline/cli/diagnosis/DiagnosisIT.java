@@ -120,6 +120,11 @@ class DiagnosisIT {
         assertThat(run(4, "why", "p1.99999999")).contains("is in no kernel");
         assertThat(json(4, "inspect", "nobody", "--json").get("error").asString())
                 .contains("no vat");
+        assertThat(run(2, "vats", "--connect", "127.0.0.1:1", "end", "ann")).contains("must come after");
+        assertThat(run(0, "vats", "list")).contains("ann");
+        assertThat(run(1, "call", "bob", "dam", "--timeout", "4"))
+                .containsSubsequence("Still waiting for promise p", "Timeout");
+        assertThat(run(0, "vats", "--help")).contains("Exit codes", "create");
         Path weak = folder.resolve("weak.token");
         run(0, "token", "create", "weak", weak.toString(), "--names", "*");
         String strong = token;

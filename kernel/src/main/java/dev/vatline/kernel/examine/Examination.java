@@ -32,6 +32,7 @@ public final class Examination {
     private final Query query;
     private final List<Fact> facts = new ArrayList<>();
     private int steps;
+    private int ranges;
     private long readBytes;
 
     private Examination(Store store, Reader reader, Query query) {
@@ -48,6 +49,7 @@ public final class Examination {
         Deque<Range> rest = new ArrayDeque<>(query.ranges());
         while (!rest.isEmpty() && !isFull()) {
             Range range = rest.removeFirst();
+            ranges++;
             byte[] next =
                     query.sieve() == Query.Sieve.HOLDERS && range.space() == Space.ENTRIES ? leap(range) : walk(range);
             if (next != null) {
@@ -63,20 +65,26 @@ public final class Examination {
 
     private boolean isFull() {
         return steps >= PAGE_ROWS
+                || ranges > PAGE_ROWS
                 || readBytes >= PAGE_BYTES
                 || (!query.sieve().isRanking() && facts.size() >= Math.max(1, query.limit()));
     }
 
     /** Reads some rows, and returns where to go on, or null at the end of the range. */
     private byte @Nullable [] walk(Range range) {
-        List<byte[]> keys = keys(range, KEYS_AT_ONCE);
+        // Listing a key can mean loading its row, so few are listed until the rows have proved small.
+        int wanted = Math.clamp(
+                steps == 0 ? 1 : (PAGE_BYTES - readBytes) * steps / (readBytes + 1),
+                1,
+                Math.min(KEYS_AT_ONCE, steps + 1));
+        List<byte[]> keys = keys(range, wanted);
         for (byte[] key : keys) {
             if (isFull()) {
                 return key;
             }
             read(range, key);
         }
-        return keys.size() < KEYS_AT_ONCE ? null : Arrays.copyOf(keys.getLast(), keys.getLast().length + 1);
+        return keys.size() < wanted ? null : Arrays.copyOf(keys.getLast(), keys.getLast().length + 1);
     }
 
     private byte @Nullable [] leap(Range range) {

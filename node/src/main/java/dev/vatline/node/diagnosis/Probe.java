@@ -39,7 +39,7 @@ public final class Probe {
         void read(long rows, int kernelsLeft);
     }
 
-    private static final int AT_ONCE = 24;
+    private static final int AT_ONCE = 128;
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private record Asked(int kernel, Query query, CompletableFuture<AdminReply> reply) {}

@@ -1,6 +1,7 @@
 package dev.vatline.node.diagnosis;
 
 import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Names;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** Follows a promise from place to place, to the call, the resolver or the connection that it waits for. */
 public final class Why {
     private static final int SHOWN_HOLDERS = 10;
+    private static final int WALKED_FORWARDERS = 12;
+    private static final int MOST_FORWARDERS = 300;
+    private static final int SEARCHED_BYTES = 16 << 20;
+    private static final int SEARCHED_FRAMES = 50_000;
 
     final Probe probe;
     final Locator locator;
@@ -16,6 +21,7 @@ public final class Why {
     final Traffic traffic;
     final FrameWaits frames;
 
+    private int forwarders;
     private long queuedFrames;
     private long queuedBytes;
 
@@ -137,8 +143,7 @@ public final class Why {
     private void resolved(int kernel, Fact.Home place, long ticket) {
         long next = place.forwarder();
         if (Names.isPromise(next) && place.isHidden() && place.queuedFrames() == 0) {
-            // Only a forwarder knows this name, and tail calls can leave hundreds of them in a row.
-            follow(kernel, next, place.forwarderHome(), ticket, null);
+            passOver(kernel, place, ticket);
             return;
         }
         if (Names.isPromise(next)) {
@@ -160,6 +165,27 @@ public final class Why {
                 decider(kernel, ticket);
             }
         });
+    }
+
+    /** A hidden forwarder is not worth a line. A long chain leaves a long row of them, and then its end is searched for. */
+    private void passOver(int kernel, Fact.Home place, long ticket) {
+        Found<Fact> end = ++forwarders == WALKED_FORWARDERS && ticket != Names.NONE ? locator.decider(ticket) : null;
+        if (end instanceof Found<Fact>(int home, Fact.Resting call)
+                && call.place() != Names.NONE
+                && call.space() != Space.OUTBOXES) {
+            follow(kernel, call.place(), home, ticket, null);
+        } else if (end != null) {
+            show(kernel, end, ticket);
+        } else if (forwarders < MOST_FORWARDERS) {
+            follow(kernel, place.forwarder(), place.forwarderHome(), ticket, null);
+        } else {
+            trail.add(
+                    Wait.Kind.MORE,
+                    kernel,
+                    place.forwarder(),
+                    null,
+                    "the chain goes on at " + Names.show(place.forwarder()));
+        }
     }
 
     private void unresolved(int kernel, Fact.Home place) {
@@ -196,13 +222,31 @@ public final class Why {
                         () -> traffic.connections(cause, Fact.Flow::wantsRoom));
             case OBJECT, PROMISE ->
                 trail.add(Wait.Kind.RESULT, kernel, name, ageMillis, subject + " is the result of a call", () -> {
-                    Fact.Resting call = locator.callOf(kernel, place);
-                    if (call == null) {
-                        traffic.notFound(kernel);
-                    } else {
-                        frames.explain(kernel, call);
-                    }
+                    call(kernel, place);
                 });
+        }
+    }
+
+    /** A call on an unresolved promise can only be in its queue, so a very long queue is not read just for its method's name. */
+    private void call(int kernel, Fact.Home result) {
+        Fact.Home target = Names.isPromise(result.cause()) ? locator.place(kernel, result.cause()) : null;
+        if (target != null
+                && !target.isResolved()
+                && (target.queuedBytes() > SEARCHED_BYTES || target.queuedFrames() > SEARCHED_FRAMES)) {
+            trail.add(
+                    Wait.Kind.QUEUED,
+                    kernel,
+                    target.name(),
+                    null,
+                    "the call is queued in " + Names.show(target.name()),
+                    () -> place(kernel, target, Names.NONE));
+            return;
+        }
+        Fact.Resting call = locator.callOf(kernel, result);
+        if (call == null) {
+            traffic.notFound(kernel);
+        } else {
+            frames.explain(kernel, call);
         }
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Names;
@@ -89,6 +90,19 @@ class BreakTest {
         assertBroken(result, Failure.Certainty.UNKNOWN);
         assertBroken(others, Failure.Certainty.UNKNOWN);
         assertSound();
+    }
+
+    @Test
+    void aPacedCall() {
+        Office paced = new Office(new Caps(16 << 10, 1 << 20, 1 << 30, 1, 1000));
+        paced.bob.flood(paced.carol.dam(), 20);
+        Promise<Long> result = paced.bob.ping();
+        paced.pause();
+        Breaker.breakPromise(paced.probe(), name(result), "enough");
+        paced.carol.open(paced.ann);
+        assertThat(paced.client.await(paced.bob.ping())).isEqualTo(2);
+        assertThat(result.failure().orElseThrow().certainty()).isEqualTo(Failure.Certainty.UNKNOWN);
+        paced.world.assertTablesEmpty();
     }
 
     @Test

@@ -26,6 +26,7 @@ import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.node.diagnosis.Explanation;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Why;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.simulator.SimulatedClient;
@@ -96,6 +97,31 @@ class WhyTest {
         Explanation why = office.why(result);
         assertThat(kinds(why)).containsExactly(RESULT, QUEUED, UNDECIDED, KEPT);
         assertThat(text(why)).contains("many tail calls");
+    }
+
+    @Test
+    void theEndOfALongRowOfForwardersIsSearchedFor() {
+        Office office = new Office();
+        Promise<Long> result = office.bob.bounce(office.bob, 200, office.carol.dam());
+        result.as(Desk.class).take(new byte[1]);
+        office.pause();
+        long startNanos = office.world.nowNanos();
+        Explanation why = Why.explain(office.probe(), Office.name(result));
+        assertThat(kinds(why)).containsExactly(RESULT, QUEUED, UNDECIDED, KEPT);
+        assertThat(why.queuedFrames()).isEqualTo(1);
+        assertThat(Duration.ofNanos(office.world.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void aLargeQueueIsNotRead() {
+        Office office = new Office();
+        Desk dam = office.bob.dam();
+        IntStream.range(0, 200).forEach(_ -> dam.take(new byte[100_000]));
+        Promise<Long> last = dam.ping();
+        office.world.settle();
+        Probe probe = office.probe();
+        assertThat(kinds(Why.explain(probe, Office.name(last)))).containsExactly(RESULT, QUEUED, UNDECIDED, KEPT);
+        assertThat(probe.rowsRead()).isLessThan(50);
     }
 
     @Test

@@ -1,0 +1,45 @@
+# Explaining and breaking a stuck promise
+
+## The problem
+
+The protocol is fast because it forgets. A result that its caller only waits for has no place, a folded chain has no names
+for its middle, and a resolver's home knows a count but not who holds it. So there is no table of who waits for whom.
+
+## Where the knowledge comes from
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Keep an index from each promise to its call | A row written and deleted at each hop of each call | Not built: it taxes every call for a rare question. |
+| Send a probe frame along the waits | It queues behind the very fence or link that it should name | Not built. |
+| Read the rows from outside, in pages | A few fields in rows that exist anyway, and a search when asked | Chosen. |
+
+The fields are a time in places, unresolved entries, continuations and parked frames, and a place's cause and queued bytes.
+No row or frame was added. The kernel knows nothing of chains: it turns a range of rows into facts, and the tool joins them.
+
+A page is read just after a seal and released after that commit. So it shows no state that could be undone, and comes from a
+real leader. With 500,000 promises in one vat, calls to that vat went from a median of about 4 ms to at most 9.7 ms during
+a scan, and the worst took 126 ms, on a machine that was busy with other work.
+
+Holders of a name are found by leaping from one c-list to the next, since the name is the minor key. That is why `why`
+went only from 1.3 s to 2.3 s between 5,000 and 500,000 promises, while `promises` went from 1.0 s to 7.7 s.
+
+## Breaking
+
+The obvious way is to resolve the place to a failure. That is right for a promise with a resolver, and wrong for a result:
+the caller's watcher travels inside the call, so the caller would get the real answer while other holders got the failure.
+Removing the call would fix that, but a seam may be counting on it, and later calls would run without it.
+
+So the call stays where it is and loses its reply, and that reply fails by the ordinary path, with certainty unknown. A call
+in an outbox may have a copy at its receiver, so it is never touched. `BreakTest` moves the real answer across the
+operator's work in 58 steps, and requires that all holders agree and that both sides win sometimes.
+
+## What went wrong
+
+- **Every promise was "in no kernel".** A client's handles have aliases, and `toString` printed the alias. No user could have
+  learned a name that a kernel knows. Handles now show the name that they were bound to.
+- **Healthy kernels were called silent.** Questions went through one node, and the broken link under study was the one from
+  that node. Each question now goes to its kernel's leader.
+- **The first seam test found a fence.** A forwarder sends its queue on before it answers, so the answer's fence already covers
+  those calls. A seam holds only when a call is still on its way to the old home. The tool was right, and the test was wrong.
+- **Asking 24 kernels at once was too few.** At 600 simulated nodes `why` took 37 s, as it asks every kernel several times. With
+  128 it takes 12 s.
