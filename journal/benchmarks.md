@@ -41,3 +41,9 @@ nearly as hot as it is. Accounts are drawn by Zipf's law from uniformly chosen d
   (7%). With a heap that starts at 16 MiB, each node paused 0.4 times a second for a median of 12 ms, and a chain depends on
   twelve commits.
 - Resolving three million cold promises ran at 16,700 a second, with 60% of the CPU in point reads from RocksDB.
+
+## First figures
+
+The first version that ran end to end, on a shared 32-core machine at a load average of about 15: `far` chains had a median of
+464.0 ms (1.054 times the floor) and a p99 of 468.6, and a later call took 85.8 ms. Four cores made 85,800 calls a second at 34 µs
+of CPU each, with two kernels a node.
