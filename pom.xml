@@ -31,6 +31,7 @@
     <module>cluster</module>
     <module>bench</module>
     <module>cli</module>
+    <module>audit</module>
   </modules>
 
   <properties>

@@ -1,0 +1,89 @@
+package dev.vatline.audit.drive;
+
+import dev.vatline.api.Deferred;
+import dev.vatline.api.Promise;
+import dev.vatline.audit.check.Claim;
+import dev.vatline.audit.check.Evidence;
+import dev.vatline.audit.check.OrderEvidence;
+import dev.vatline.audit.vats.Actor;
+import dev.vatline.audit.vats.Holder;
+import dev.vatline.audit.vats.Move;
+import dev.vatline.audit.vats.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** A client starts a random plan on a promise for a new target. The plan spreads from vat to vat. */
+final class OrderTrial implements Holder {
+    private static final AtomicLong STAMPS = new AtomicLong();
+
+    private final Stage stage;
+    private final List<Promise<Integer>> watched = new ArrayList<>();
+
+    private OrderTrial(Stage stage) {
+        this.stage = stage;
+    }
+
+    static Supplier<Evidence> run(Stage stage, Random random) {
+        Plans plans = new Plans(random);
+        List<Move> plan = plans.draw(0);
+        OrderTrial trial = new OrderTrial(stage);
+        Target target;
+        Target start;
+        if (random.nextBoolean()) {
+            target = stage.anyActor(random).newTarget(Optional.empty());
+            start = target;
+        } else {
+            // The target holds the promise that leads to it, which a third vat resolves after a while.
+            Deferred<Target> entrance = trial.defer();
+            start = entrance.promise().as(Target.class);
+            target = stage.anyActor(random).newTarget(Optional.of(start));
+            stage.anyActor(random).decide(target, List.of(new Move.Sleep(random.nextInt(300))), entrance.resolver());
+        }
+        Target end = trial.play(start, plan);
+        stage.awaitNotes(target, plans.notes());
+        trial.watched.forEach(stage::await);
+        boolean isSame = trial.settled(end).equals(trial.settled(target));
+        stage.verdict.check(Claim.COMPLETION, isSame, () -> "the plan ended with another object: " + plan);
+        return () -> new OrderEvidence(plan, stage.await(target.read()));
+    }
+
+    @Override
+    public Actor actor(int index) {
+        return stage.cast.get(index);
+    }
+
+    @Override
+    public long nextStamp() {
+        return STAMPS.incrementAndGet();
+    }
+
+    @Override
+    public Deferred<Target> defer() {
+        return stage.client.newPromise();
+    }
+
+    @Override
+    public void watch(Promise<Integer> result) {
+        watched.add(result);
+    }
+
+    @Override
+    public Target afterSettling(Target reference, boolean takeValue, List<Move> rest) {
+        Target value = settled(reference);
+        return play(takeValue ? value : reference, rest);
+    }
+
+    @Override
+    public Target afterSleeping(Target reference, int millis, List<Move> rest) {
+        Stage.sleep(millis);
+        return play(reference, rest);
+    }
+
+    private Target settled(Target reference) {
+        return stage.client.await(reference, Stage.PATIENCE);
+    }
+}

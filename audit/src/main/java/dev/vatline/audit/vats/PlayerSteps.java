@@ -1,0 +1,10 @@
+package dev.vatline.audit.vats;
+
+import dev.vatline.api.Promise;
+import java.util.List;
+
+interface PlayerSteps {
+    Target resume(Target reference, boolean takeValue, List<Move> plan);
+
+    Promise<List<Integer>> gather(List<Promise<Integer>> results);
+}
