@@ -16,8 +16,8 @@ for its middle, and a resolver's home knows a count but not who holds it. So the
 The fields are a time in places, unresolved entries, continuations and parked frames, and a place's cause and queued bytes.
 No row or frame was added. The kernel knows nothing of chains: it turns a range of rows into facts, and the tool joins them.
 
-A page is read just after a seal and released after that commit. So it shows no state that could be undone, and comes from a
-real leader. With 500,000 promises in one vat, calls to that vat went from a median of about 4 ms to at most 9.7 ms during
+A page is read just after a seal and released after that commit. So it shows no state that could be undone.
+With 500,000 promises in one vat, calls to that vat went from a median of 2 to 4 ms to at most 9.7 ms during
 a scan, and the worst took 126 ms, on a machine that was busy with other work.
 
 Holders of a name are found by leaping from one c-list to the next, since the name is the minor key. That is why `why`

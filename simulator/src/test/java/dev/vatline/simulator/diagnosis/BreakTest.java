@@ -4,6 +4,7 @@ import static dev.vatline.simulator.diagnosis.Office.name;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
@@ -90,6 +91,21 @@ class BreakTest {
         assertBroken(result, Failure.Certainty.UNKNOWN);
         assertBroken(others, Failure.Certainty.UNKNOWN);
         assertSound();
+    }
+
+    @Test
+    void aClientThatResolvesItsOwnPromiseTooLateSeesTheFailureToo() {
+        Deferred<Long> own = office.client.newPromise();
+        Promise<Long> others = office.carol.echo(own.promise());
+        office.pause();
+        var cut = office.world
+                .network()
+                .freeze(office.world.leaderOf(0).host(), office.world.network().host("teller"));
+        breakNow(own.promise());
+        own.resolver().resolve(7L);
+        cut.mend();
+        assertBroken(own.promise(), Failure.Certainty.UNKNOWN);
+        assertBroken(others, Failure.Certainty.UNKNOWN);
     }
 
     @Test
