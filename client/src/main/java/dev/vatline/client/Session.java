@@ -6,7 +6,6 @@ import dev.vatline.kernel.session.ToClient;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.platform.Loop;
 import dev.vatline.runtime.value.Outcomes;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,9 +30,6 @@ final class Session implements Line.Owner {
     /** How long a new session waits for its kernel, if any other would do. */
     private static final int TICKS_TO_CHOOSE_AGAIN = 50;
 
-    /** A gateway has thousands of sessions in its node's own process. Those that owe nothing tick only this often. */
-    private static final long DOZE_NANOS = 15_000_000_000L;
-
     /** How long to wait for the kernel to confirm a departure. If it never hears, the session expires. */
     private static final long LEAVE_NANOS = 3_000_000_000L;
 
@@ -54,12 +50,11 @@ final class Session implements Line.Owner {
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
     private final Binder binder;
     private final Inbox inbox;
-    private Loop.@Nullable Timer ticker;
+    private final Ticker ticker;
     private String name = "";
     private long incarnation;
     private boolean resuming;
     private boolean attached;
-    private boolean isDozing;
     private boolean holdsEvents;
     private boolean leaving;
     private boolean leaveSent;
@@ -74,6 +69,7 @@ final class Session implements Line.Owner {
         deliveries = new Deliveries(scope, environment.threads().objects());
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake);
         inbox = new Inbox(scope.holdings, scope.exports, deliveries);
+        ticker = new Ticker(environment.loop(), () -> guard(this::tick));
         route = new Route(options, environment.random());
         line = new Line(environment, options, route, this);
     }
@@ -91,7 +87,7 @@ final class Session implements Line.Owner {
                 options.session(),
                 () -> "%016x%016x".formatted(incarnation, environment.random().nextLong()));
         line.dial();
-        ticker = environment.loop().schedule(Pulse.TICK_NANOS, () -> guard(this::tick));
+        ticker.again(false);
     }
 
     /** Takes no more work, and ends the incarnation once all that it has taken is saved. */
@@ -116,9 +112,7 @@ final class Session implements Line.Owner {
         if (ended.isDone()) {
             return;
         }
-        if (ticker != null) {
-            ticker.cancel();
-        }
+        ticker.stop();
         line.hangUp();
         var _ = deliveries.stop();
         scope.intake.close(reason);
@@ -140,7 +134,7 @@ final class Session implements Line.Owner {
 
     @Override
     public void dialling() {
-        wake();
+        ticker.wake();
     }
 
     @Override
@@ -233,31 +227,19 @@ final class Session implements Line.Owner {
     }
 
     private void tick() {
-        isDozing = attached && line.isSure() && scope.holdings.debtCount() == 0 && !receipts.isOwed(true);
-        if (isDozing) {
-            ticker = environment.loop().schedule(DOZE_NANOS, () -> guard(this::keepAlive));
+        boolean mayDoze = attached && line.isSure() && scope.holdings.debtCount() == 0 && !receipts.isOwed(true);
+        if (ticker.again(mayDoze)) {
+            line.ping();
+        }
+        if (mayDoze) {
             return;
         }
-        ticker = environment.loop().schedule(Pulse.TICK_NANOS, () -> guard(this::tick));
         line.tick();
         if (!resuming && options.session() == null && ++ticksUnattached % TICKS_TO_CHOOSE_AGAIN == 0) {
             chooseAgain();
         }
         scope.holdings.collect();
         flush(true);
-    }
-
-    private void keepAlive() {
-        line.ping();
-        tick();
-    }
-
-    private void wake() {
-        if (isDozing && ticker != null && !ended.isDone()) {
-            isDozing = false;
-            ticker.cancel();
-            ticker = environment.loop().schedule(Pulse.TICK_NANOS, () -> guard(this::tick));
-        }
     }
 
     private void chooseAgain() {
@@ -269,7 +251,7 @@ final class Session implements Line.Owner {
 
     /** Numbers what the program has submitted, and sends it. */
     private void pump() {
-        wake();
+        ticker.wake();
         unbound.addAll(scope.intake.take());
         while (!unbound.isEmpty() && bind(unbound.element())) {
             unbound.remove();
