@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds rows across the cluster: who holds a name, and where the frame or the watcher for it has come to rest. */
 final class Locator {
-    /** Those that are usually short come first. Places' queues can hold gigabytes, so any search ends with them. */
+    /** Those that are usually short come first.  */
     private static final List<Range> FRAMES = Stream.of(
                     Space.PARKED, Space.OPEN_CALLS, Space.PACED_CALLS, Space.INBOXES, Space.OUTBOXES, Space.HELD)
             .map(Range::all)
@@ -96,9 +96,8 @@ final class Locator {
     /** What a promise or a ticket will be answered by: a frame at rest, or the place in which its watcher waits. */
     @Nullable
     Found<Fact> decider(long name) {
-        List<Range> everywhere = Stream.of(FRAMES.subList(0, FRAMES.size() - 1), WATCHERS, List.of(FRAMES.getLast()))
-                .flatMap(List::stream)
-                .toList();
+        List<Range> everywhere =
+                Stream.concat(FRAMES.stream(), WATCHERS.stream()).toList();
         Found<Fact> found = search(probe.kernels(), name, everywhere, fact -> switch (fact) {
             case Fact.Resting frame -> frame.decides(name);
             case Fact.Home place -> place.name() != name;

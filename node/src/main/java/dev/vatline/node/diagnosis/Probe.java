@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -150,7 +151,7 @@ public final class Probe {
                 }
             }
             if (!page.rest().isEmpty()) {
-                unasked.add(Map.entry(oldest.kernel, oldest.query.over(page.rest())));
+                unasked.add(Map.entry(oldest.kernel, next(oldest.query, page)));
             }
             progress.read(rowsRead, unasked.size() + asked.size());
         }
@@ -174,6 +175,13 @@ public final class Probe {
         return reports.map().kernels().stream()
                 .filter(seat -> seat.kernel() == kernel)
                 .flatMap(seat -> seat.holders().stream());
+    }
+
+    /** A search takes its ranges in turn, so that what is in a short one is not behind millions of rows in another. */
+    private static Query next(Query query, Page page) {
+        List<Range> rest = new ArrayList<>(page.rest());
+        Collections.rotate(rest, query.sieve() == Query.Sieve.CONCERNING ? -1 : 0);
+        return query.over(rest);
     }
 
     private @Nullable Page page(Asked asked) {
