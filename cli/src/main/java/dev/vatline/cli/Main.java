@@ -1,5 +1,6 @@
 package dev.vatline.cli;
 
+import dev.vatline.cli.admin.BackupCommand;
 import dev.vatline.cli.admin.BreakCommand;
 import dev.vatline.cli.admin.CyclesCommand;
 import dev.vatline.cli.admin.FailuresCommand;
@@ -8,6 +9,7 @@ import dev.vatline.cli.admin.NodeCommand;
 import dev.vatline.cli.admin.NodesCommand;
 import dev.vatline.cli.admin.OverrideCommand;
 import dev.vatline.cli.admin.PromisesCommand;
+import dev.vatline.cli.admin.RestoreCommand;
 import dev.vatline.cli.admin.StatusCommand;
 import dev.vatline.cli.admin.TokenCommand;
 import dev.vatline.cli.admin.WhyCommand;
@@ -66,6 +68,8 @@ public final class Main {
             NodesCommand.class,
             OverrideCommand.class,
             TokenCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ChaosCommand.class,
             AuthorityCommand.class,
             BenchCommand.class,

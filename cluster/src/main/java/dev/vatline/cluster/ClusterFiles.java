@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * A local cluster's folder. It is all that there is to know about the cluster, so any process can take it up.
  *
  * <pre>
- * shape  conditions  java.options  authority.pem  authority.key  token
+ * shape  conditions  java.options  authority.pem  authority.key  token  origin
  * nodes/NAME/{node.toml, web, NAME.pem, NAME.key, pid, node.log, data/}
  * </pre>
  */
@@ -42,6 +42,11 @@ record ClusterFiles(Path folder) {
 
     Path tokenFile() {
         return folder.resolve("token");
+    }
+
+    /** The setting that names the backup that it was founded from, if it was. */
+    Path origin() {
+        return folder.resolve("origin");
     }
 
     Path node(String name) {
@@ -158,7 +163,7 @@ record ClusterFiles(Path folder) {
                 placement = "%s"
                 kernels_per_node = %s
                 admin_token_sha256 = "%s"
-                nodes = [
+                %snodes = [
                 %s
                 ]
                 """.formatted(
@@ -166,6 +171,7 @@ record ClusterFiles(Path folder) {
                         plan.isSpread() ? "spread" : "region",
                         plan.kernelsPerNode(),
                         Tokens.digest(token()),
+                        Files.exists(origin()) ? read("origin") + "\n" : "",
                         members);
     }
 

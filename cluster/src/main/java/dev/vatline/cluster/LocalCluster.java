@@ -3,6 +3,7 @@ package dev.vatline.cluster;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Origin;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.ConditionsFile;
@@ -10,6 +11,7 @@ import dev.vatline.platform.inject.Party;
 import dev.vatline.platform.inject.Rule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -90,6 +92,16 @@ public final class LocalCluster implements AutoCloseable {
             throw new UncheckedIOException("cannot write in " + folder + ": " + failure, failure);
         }
         return open(folder);
+    }
+
+    /** Sets up a new cluster to be founded from a backup, and gives its nodes' configuration files. */
+    public static List<Path> prepareForRestore(ClusterPlan plan, Path folder, Origin origin) throws IOException {
+        var files = new ClusterFiles(folder);
+        prepare(plan, folder).close();
+        Files.writeString(files.origin(), origin.setting() + "\n");
+        try (LocalCluster cluster = prepare(plan, folder)) {
+            return cluster.nodes.stream().map(node -> files.config(node.name())).toList();
+        }
     }
 
     /** Takes up a cluster that was {@linkplain #prepare prepared}. Closing it leaves the nodes running. */

@@ -9,6 +9,7 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -63,6 +64,10 @@ final class Machine implements Kernel {
         if (!hasStarted) {
             hasStarted = true;
             protocol.links.resume();
+            if (Restored.take(store)) {
+                hosting.clients.disownAll();
+                protocol.router.endStep();
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.vatline.log;
 
 import dev.vatline.kernel.store.Rows;
+import dev.vatline.log.store.View;
 
 /**
  * One replica's time as the leader of a kernel. It starts once everything that earlier leaders committed is in {@link
@@ -18,4 +19,13 @@ public interface Leadership {
 
     /** Whether so much is waiting to commit that the kernel should not run further ahead. */
     boolean isBacklogged();
+
+    /**
+     * As {@link #commit}, but it asks a majority even if nothing was written. So when {@code then} runs, no later leader
+     * had been elected at the time of this call.
+     */
+    void confirm(Runnable then);
+
+    /** The rows as they are now, including writes that have not committed yet. It must be closed. */
+    View view();
 }

@@ -11,6 +11,7 @@ import dev.vatline.log.raft.Feed;
 import dev.vatline.log.store.Batch;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Store;
+import dev.vatline.log.store.View;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leading implements Leadership, Rows {
     private static final int BACKLOG_PARTS = 32;
+
+    /** Deleting a row that never exists makes a batch that changes nothing. */
+    private static final byte[] UNUSED_KEY = {(byte) 0xFF};
 
     private record Waiter(long index, int bytes, Runnable then) {}
 
@@ -77,6 +81,18 @@ final class Leading implements Leadership, Rows {
         } else if (lastIndex() <= writer.commitIndex()) {
             scope.execute(this::release);
         }
+    }
+
+    @Override
+    public void confirm(Runnable then) {
+        batch.add(UNUSED_KEY, null, false);
+        commit(then);
+    }
+
+    @Override
+    public View view() {
+        requireLeading();
+        return store.view();
     }
 
     /** Whenever this is true because of earlier commits, a callback is still to come. */

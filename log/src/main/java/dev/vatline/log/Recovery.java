@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * damaged is thrown away before {@link #adopt}, which comes only once the gate has shown that others have it.
  */
 final class Recovery {
-    private static final String CHECKPOINT_PREFIX = "checkpoint-";
+    static final String CHECKPOINT_PREFIX = "checkpoint-";
 
     private final Scope scope;
     private final Storage storage;

@@ -45,6 +45,8 @@ final class Clerk {
                 change(kernel, k -> k.breakPromise(order), "it has settled or moved on since it was looked at", reply);
             case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
             case AdminRequest.Amend(Amendment amendment) -> amend(amendment, reply);
+            case AdminRequest.Copy copy -> copy(copy, reply);
+            case AdminRequest.ReadCharter _ -> readCharter(reply);
             case AdminRequest.ListTokens _ -> reply.accept(NOT_HERE);
         }
     }
@@ -94,6 +96,28 @@ final class Clerk {
                             : new AdminReply.Refused(
                                     "no replica of " + Charter.show(group) + " is waiting at the gate"));
         });
+    }
+
+    private void copy(AdminRequest.Copy request, Consumer<AdminReply> reply) {
+        Shard shard = node.shardOf(request.kernel());
+        shard.loop.execute(() -> {
+            Host host = shard.hosts.get(request.kernel());
+            KernelDriver driver = host == null ? null : host.driver();
+            if (host == null || driver == null) {
+                reply.accept(new AdminReply.Refused("its leader has changed"));
+            } else {
+                host.capture.take(request, driver, reply);
+            }
+        });
+    }
+
+    private void readCharter(Consumer<AdminReply> reply) {
+        Keeper keeper = node.steward.keeper();
+        if (keeper == null) {
+            reply.accept(NOT_HERE);
+        } else {
+            keeper.confirm(charter -> reply.accept(new AdminReply.Chartered(charter)));
+        }
     }
 
     private void amend(Amendment amendment, Consumer<AdminReply> reply) {

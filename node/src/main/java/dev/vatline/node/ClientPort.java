@@ -15,6 +15,7 @@ import dev.vatline.platform.wire.FromNode.Cause;
 import dev.vatline.platform.wire.ToNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,8 +224,14 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     private void administer(ToNode.Administer request) {
         if (token.grant().administer()) {
             AdminRequest decoded = AdminRequest.decode(request.request());
-            node.desk.handle(
-                    decoded, reply -> connection.send(answer(request, reply).encode()));
+            Consumer<AdminReply> respond =
+                    reply -> connection.send(answer(request, reply).encode());
+            if (decoded instanceof AdminRequest.Copy) {
+                Loop loop = shard.loop;
+                node.clerk.answer(decoded, reply -> loop.execute(() -> respond.accept(reply)));
+            } else {
+                node.desk.handle(decoded, respond);
+            }
         } else {
             send(answer(request, new AdminReply.Refused("the token " + token.name() + " has no right to administer")));
         }

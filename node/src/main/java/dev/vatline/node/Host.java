@@ -3,11 +3,13 @@ package dev.vatline.node;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
+import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.backup.Capture;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Keeper;
 import dev.vatline.node.drive.KernelDriver;
@@ -32,6 +34,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     private static final long REOPEN_AFTER_NANOS = 2_000_000_000L;
 
     final int group;
+    final Capture capture;
 
     private final Node node;
     private final Shard shard;
@@ -50,6 +53,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         this.node = node;
         this.shard = shard;
         this.group = group;
+        capture = new Capture(shard.loop);
         self = node.self.id();
         replica = Replica.open(
                 new Replica.Identity(group, self, node.self.charter().firstMembers(group), seed),
@@ -126,6 +130,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
 
     /** Tells the keepers when a move is complete, for as long as the map still shows it under way. */
     void tick() {
+        capture.tick();
         Seat seat = node.self.charter().seat(group);
         if (seat == null || seat.leaving().isEmpty() || leadership == null) {
             return;
@@ -180,6 +185,10 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         term = replica.term();
         problem = node.steward.lostHistory(group);
         try {
+            if (group < node.self.charter().restoredKernels() && Restored.isBlank(granted.rows())) {
+                problem =
+                        "its cluster is founded from a backup, and its replicas are empty. Stop their nodes, delete their data folders, and run `vatline restore` on each";
+            }
             if (!problem.isEmpty()) {
                 LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
             } else if (group == Charter.KEEPERS) {
@@ -222,7 +231,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
 
     @Override
     public void send(Output.ForKernel packet) {
-        shard.send(group, term, packet);
+        shard.send(group, term, capture.stamp(), packet);
     }
 
     @Override
@@ -266,6 +275,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     }
 
     private void stopServing() {
+        capture.end();
         KernelDriver stopped = driver;
         driver = null;
         if (stopped != null) {

@@ -80,9 +80,7 @@ public final class NodeProcess implements AutoCloseable {
                     .formatted(files.certificate(), tls.nodeName(), config.name()));
         }
         Charter founding = config.founding();
-        String cluster = "%s (whose [cluster] settings have the fingerprint %016x)"
-                .formatted(founding.map().cluster(), founding.fingerprint());
-        DataFolder folder = DataFolder.open(config.data(), cluster, config.name());
+        DataFolder folder = openData(config);
         try {
             NodeProcess process = new NodeProcess(config, tls, folder);
             LOG.info(
@@ -96,6 +94,14 @@ public final class NodeProcess implements AutoCloseable {
             folder.close();
             throw e;
         }
+    }
+
+    /** Locks a node's data folder, which must be new or its own. */
+    public static DataFolder openData(NodeConfig config) {
+        Charter founding = config.founding();
+        String cluster = "%s (whose [cluster] settings have the fingerprint %016x)"
+                .formatted(founding.map().cluster(), founding.fingerprint());
+        return DataFolder.open(config.data(), cluster, config.name());
     }
 
     public Node node() {

@@ -73,7 +73,7 @@ final class Shard implements Channels.Events {
     }
 
     /** Sends a kernel's packet, whose batch has committed, toward the leader of the kernel that it is for. */
-    void send(int from, long term, Output.ForKernel output) {
+    void send(int from, long term, long stamp, Output.ForKernel output) {
         int to = output.peer();
         if (to < 0 || to >= self.map().kernels().size()) {
             // A kernel can hear of a new one before its node does. The link sends again.
@@ -81,7 +81,7 @@ final class Shard implements Channels.Events {
         }
         int leader = routes.leaderOf(to);
         long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
-        LinkPacket packet = new LinkPacket(to, from, term, serial, false, output.packet());
+        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, output.packet());
         routes.send(to, packet, output.awaited());
         copies.offer(leader, packet);
     }
@@ -202,17 +202,18 @@ final class Shard implements Channels.Events {
                     host.leaderResigned(sender.node(), resigned.term());
                 }
             }
-            case LinkPacket link when driver != null -> deliver(sender, link, driver);
+            case LinkPacket link when host != null && driver != null -> deliver(sender, link, host, driver);
             case LinkPacket _, PeerMessage.WhoLeads _ -> sender.reply(hosts.leaderOf(message.group()));
         }
     }
 
-    private void deliver(Sender sender, LinkPacket link, KernelDriver driver) {
+    private void deliver(Sender sender, LinkPacket link, Host host, KernelDriver driver) {
         if (link.from() == link.group()) {
             throw new MalformedException("a packet from a kernel to itself");
         }
         if (link.from() < self.map().kernels().size() && driver.hasRoom() && copies.take(sender, link)) {
             routes.heard(link.from(), sender.node(), link.term());
+            host.capture.meet(link.stamp(), driver);
             driver.receive(link.from(), link.packet());
         }
     }

@@ -47,7 +47,12 @@ final class Fleet {
             }
         }
         Layout layout = new Layout(plan.replicas, plan.placement, plan.kernelsPerNode);
-        Charter charter = Founding.charter("simulated", layout, Tokens.digest(World.TOKEN), founders);
+        Charter charter = Founding.charter(
+                "simulated",
+                layout,
+                Tokens.digest(World.TOKEN),
+                founders,
+                plan.backup == null ? null : plan.backup.manifest().origin());
         starter = new NodeStarter(plan, charter, engine, calendar);
         founders.forEach(founder -> addNode(founder.name(), founder.region()));
     }

@@ -37,6 +37,14 @@ final class NodeStarter {
         return calendar.newProcess().using(disk);
     }
 
+    /** Fills a founder's new disk, if the cluster is founded from a backup. */
+    void restore(Host host, SimulatedDisk disk) {
+        if (plan.backup != null && founding.map().named(host.name()) != null) {
+            plan.backup.fill(
+                    disk.storage(), founding, host.name(), engine.newRandom().nextLong(), _ -> {});
+        }
+    }
+
     Node start(Host host, SimulatedProcess process, SimulatedDisk disk) {
         List<Loop> loops =
                 Stream.generate(process::newLoop).limit(plan.kernelsPerNode).toList();

@@ -6,11 +6,13 @@ import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
+import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.simulator.network.Delays;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link World} will be. Unless told otherwise: three nodes in each of east, west and south, which are 40 ms apart
@@ -36,6 +38,9 @@ public final class Plan {
     LogTuning logTuning = LogTuning.DEFAULT;
     ClassLoader programs = Thread.currentThread().getContextClassLoader();
     Opener opener = Kernel::open;
+
+    @Nullable
+    Restore backup;
 
     Plan() {}
 
@@ -121,6 +126,12 @@ public final class Plan {
     /** Opens kernels with this instead of {@link Kernel#open}, to watch or to sabotage them. */
     public Plan wrapKernels(Opener value) {
         opener = value;
+        return this;
+    }
+
+    /** Founds the cluster from a backup. It needs that backup's regions. */
+    public Plan restoring(Restore value) {
+        backup = value;
         return this;
     }
 

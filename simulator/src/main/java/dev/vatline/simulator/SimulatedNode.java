@@ -31,6 +31,7 @@ public final class SimulatedNode {
         this.trace = trace;
         disk = starter.newDisk();
         process = starter.newProcess(disk);
+        process.run(() -> starter.restore(host, disk));
         boot();
     }
 

@@ -47,6 +47,10 @@ final class Operator implements AutoCloseable {
         return new Probe(client, CompletableFuture::join, progress);
     }
 
+    AdminClient client() {
+        return client;
+    }
+
     void amend(Amendment amendment) {
         ask(new AdminRequest.Amend(amendment), AdminReply.Done.class);
     }

@@ -107,13 +107,16 @@ final class UpCommand implements Callable<Integer> {
                 System.err.println("Taking up the stopped cluster with its data.");
             } else {
                 plan.check();
-                Path aside =
-                        folder.resolveSibling("cluster-until-" + Instant.now().toEpochMilli());
-                Files.move(folder, aside);
+                Path aside = moveAside(folder);
                 System.err.println("The stopped cluster had another shape. Its data is now in " + aside + ".");
             }
             return plan;
         }
+    }
+
+    static Path moveAside(Path folder) throws IOException {
+        return Files.move(
+                folder, folder.resolveSibling("cluster-until-" + Instant.now().toEpochMilli()));
     }
 
     private ClusterPlan askedShape() {

@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
  * it says otherwise here.
  */
 public enum Space {
-    /** No more key. The format's version, the next serial number, the time, and each table's size. */
+    /** No more key. The format's version, the next serial number, the time, and each table's size. See also {@link Restored}. */
     HEADER(0),
     /** (0, 0): where the agenda starts and ends. */
     AGENDA_SPAN(1),

@@ -61,6 +61,11 @@ public final class Clients {
         }
     }
 
+    /** After a restore, no process may go on with a session: it may have seen what these rows have not. */
+    public void disownAll() {
+        sessions.leaveAll();
+    }
+
     /** When a seal next has something to tell a client, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
         return farewells.isEmpty() && events.sessionsWithNews().isEmpty() ? pacedUntilMillis : 0;

@@ -8,6 +8,7 @@ import dev.vatline.kernel.session.Event;
 import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
@@ -100,6 +101,19 @@ final class Sessions {
         }
     }
 
+    /** Ends every incarnation. Each lasting session gets a whole lifetime, from now, to be taken up in. */
+    void leaveAll() {
+        for (Key key : sessions.allKeys()) {
+            Session session = edit(key.major());
+            if (session.hasIncarnation) {
+                leave(session);
+            }
+            if (session.isLasting && isNamed(session)) {
+                watch(session, false);
+            }
+        }
+    }
+
     @Nullable
     Attachment attachment(long id) {
         return attachments.get(id);
@@ -179,6 +193,12 @@ final class Sessions {
             sessions.remove(id, 0);
         }
         return true;
+    }
+
+    /** A session that has ended keeps its row for a while, but not its name. */
+    private boolean isNamed(Session session) {
+        byte[] id = store.rows().get(session.nameKey);
+        return id != null && Decoder.whole(id, Decoder::name) == session.id;
     }
 
     private void finish(Session session) {

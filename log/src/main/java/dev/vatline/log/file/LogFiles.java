@@ -29,6 +29,12 @@ public final class LogFiles {
         this.log = new Log(base, members);
     }
 
+    /** Writes an empty log that follows the checkpoint of the same generation. */
+    public static void begin(Disk folder, int group, long generation, Position base, long salt) {
+        Segment.Header header = new Segment.Header(group, salt, 0, base.index(), new Pledge(base.term(), -1, false));
+        Segment.create(folder, new Name(generation, 1), header).close();
+    }
+
     /** The newest generation that has a segment, or zero. */
     public static long generation(Disk folder) {
         List<Name> names = names(folder);

@@ -23,6 +23,12 @@ final class Cell implements Checkpoint.Change, Comparable<Cell> {
         this.hash = hash(key);
     }
 
+    Cell(Cell original) {
+        key = original.key;
+        hash = original.hash;
+        value = original.value;
+    }
+
     @Override
     public byte[] key() {
         return key;

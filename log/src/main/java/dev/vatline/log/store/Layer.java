@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -87,6 +88,17 @@ final class Layer {
                 Collections.addAll(all, cells);
             }
         }
+    }
+
+    /** The cells as they are now, in no order. Their keys and values are shared, since those never change. */
+    List<Cell> copyCells() {
+        List<Cell> copies = new ArrayList<>();
+        for (Space space : spaces) {
+            if (space != null) {
+                space.cells.values().forEach(cell -> copies.add(new Cell(cell)));
+            }
+        }
+        return copies;
     }
 
     private Space space(int number) {

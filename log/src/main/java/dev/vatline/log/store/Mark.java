@@ -41,6 +41,10 @@ public record Mark(Position position, Members members, BitSet spaces) {
         return new Mark(Position.decode(in), Members.decode(in), BitSet.valueOf(in.bytes()));
     }
 
+    public Checkpoint.Change toChange() {
+        return toCell();
+    }
+
     Cell toCell() {
         Cell cell = new Cell(KEY);
         Encoder out = members.encode(position.encode(new Encoder().number(VERSION)));

@@ -56,7 +56,9 @@ final class Merge {
         return rows;
     }
 
-    private @Nullable Cell next(@Nullable Cell previous) {
+    /** The cell after the one that was last returned, which may be a deletion. */
+    @Nullable
+    Cell next(@Nullable Cell previous) {
         Cell best = null;
         for (Source source : sources) {
             if (previous == null || previous.equals(source.head)) {

@@ -106,6 +106,10 @@ public final class Store {
         }
     }
 
+    public View view() {
+        return new View(scope, active, frozen == null ? null : frozen.layer, checkpoint);
+    }
+
     public void tick() {
         if (checkpoint != null && scope.nowNanos() - tidiedNanos >= TIDY_NANOS) {
             tidiedNanos = scope.nowNanos();

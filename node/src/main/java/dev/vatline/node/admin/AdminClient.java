@@ -60,6 +60,11 @@ public final class AdminClient {
         return result;
     }
 
+    /** A connection to one node that stays open for many requests. */
+    public AdminLine open(Address address) {
+        return new AdminLine(loop, dialer, address, token);
+    }
+
     private void attempt(AdminRequest request, long deadlineMillis, CompletableFuture<AdminReply> result) {
         Attempt attempt = new Attempt(request, deadlineMillis, result);
         Connection connection = dialer.dial(attempt.address, loop, attempt);

@@ -3,9 +3,11 @@ package dev.vatline.node.admin;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.examine.Page;
+import dev.vatline.kernel.store.Rows.Row;
 import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.access.Token;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.List;
@@ -56,10 +58,25 @@ public sealed interface AdminReply {
 
     record Examined(Page page) implements AdminReply {}
 
+    /** The next rows of a kernel's copy, or none at its end. */
+    record Part(List<Row> rows) implements AdminReply {
+        public Encoder write(Encoder out) {
+            return out.list(rows, (row, to) -> to.bytes(row.key()).bytes(row.value()));
+        }
+
+        public static Part read(Decoder in) {
+            return new Part(in.list(from -> new Row(from.bytes(), from.bytes())));
+        }
+    }
+
+    record Chartered(Charter charter) implements AdminReply {}
+
     default byte[] encode() {
         Encoder out = new Encoder();
         switch (this) {
             case Done _ -> out.tag(0);
+            case Part part -> part.write(out.tag(48));
+            case Chartered(Charter charter) -> out.tag(49).bytes(charter.encode());
             case Refused(String reason) -> out.tag(1).text(reason);
             case Unavailable(String reason) -> out.tag(2).text(reason);
             case Reports reports -> {
@@ -88,6 +105,8 @@ public sealed interface AdminReply {
                 case 5 -> new Failures(in.count(), in.list(KernelFailures::read));
                 case 6 -> new Tokens(in.list(Token::read));
                 case 32 -> Records.read(Examined.class, in);
+                case 48 -> Part.read(in);
+                case 49 -> new Chartered(Charter.decode(in.bytes()));
                 default -> throw Decoder.unknown("reply to an operator", tag);
             };
         });

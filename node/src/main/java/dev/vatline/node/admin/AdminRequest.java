@@ -31,6 +31,24 @@ public sealed interface AdminRequest {
 
     record Break(int kernel, Breakage order) implements AdminRequest {}
 
+    /** One step of a backup. It must be sent to the node that leads the kernel, and is not passed on. */
+    record Copy(int kernel, long backup, Step step) implements AdminRequest {
+        /** Each of the first three must be done by all kernels before any is asked for the next. */
+        public enum Step {
+            PREPARE,
+            CUT,
+            CONFIRM,
+            /** Gets {@link AdminReply.Part}. */
+            READ,
+            /** Says that the backup is still wanted. */
+            KEEP,
+            END
+        }
+    }
+
+    /** Gets {@link AdminReply.Chartered}, with no older a charter than any that had committed when it was asked. */
+    record ReadCharter() implements AdminRequest {}
+
     default byte[] encode() {
         Encoder out = new Encoder();
         switch (this) {
@@ -41,6 +59,8 @@ public sealed interface AdminRequest {
             case OverrideGate(int group) -> out.tag(4).number(group);
             case Amend(Amendment amendment) -> amendment.write(out.tag(5));
             case ListTokens _ -> out.tag(6);
+            case Copy copy -> Records.write(copy, out.tag(48));
+            case ReadCharter _ -> out.tag(49);
             case Examine examine -> Records.write(examine, out.tag(32));
             case Break order -> Records.write(order, out.tag(33));
         }
@@ -58,6 +78,8 @@ public sealed interface AdminRequest {
                 case 4 -> new OverrideGate(in.count());
                 case 5 -> new Amend(Amendment.read(in));
                 case 6 -> new ListTokens();
+                case 48 -> Records.read(Copy.class, in);
+                case 49 -> new ReadCharter();
                 case 32 -> Records.read(Examine.class, in);
                 case 33 -> Records.read(Break.class, in);
                 default -> throw Decoder.unknown("operator's request", tag);

@@ -77,7 +77,8 @@ public final class Desk {
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
             case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
-            case AdminRequest.Amend _ -> askGroup(request, Charter.KEEPERS, reply);
+            case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
+            case AdminRequest.Amend _, AdminRequest.ReadCharter _ -> askGroup(request, Charter.KEEPERS, reply);
             case AdminRequest.ListTokens _ ->
                 reply.accept(new AdminReply.Tokens(self.charter().tokens()));
         }

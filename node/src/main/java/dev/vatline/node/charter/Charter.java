@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint of the first version. Nodes that differ in it belong to different clusters.
  * @param firstMembers the members that each group started with: the keepers', and then each kernel's
+ * @param restoredKernels kernels below this number came from a backup, so they must never start empty
  */
 public record Charter(
         long fingerprint,
@@ -26,7 +27,8 @@ public record Charter(
         ClusterMap map,
         Seat keepers,
         List<List<Integer>> firstMembers,
-        List<Token> tokens) {
+        List<Token> tokens,
+        int restoredKernels) {
     /** The number of the keepers' group. */
     public static final int KEEPERS = Names.MAX_KERNELS;
 
@@ -72,7 +74,7 @@ public record Charter(
         map.write(out);
         keepers.write(out);
         out.list(firstMembers, (members, to) -> to.list(members, (node, _) -> to.number(node)));
-        return out.list(tokens, Token::write).finish();
+        return out.list(tokens, Token::write).number(restoredKernels).finish();
     }
 
     public static Charter decode(byte[] bytes) {
@@ -87,7 +89,8 @@ public record Charter(
                     ClusterMap.read(in),
                     Seat.read(in),
                     in.list(from -> List.copyOf(from.list(Decoder::count))),
-                    in.list(Token::read));
+                    in.list(Token::read),
+                    in.count());
         });
         int nodes = charter.map.nodes().size();
         if (charter.firstMembers.size() != charter.map.kernels().size() + 1

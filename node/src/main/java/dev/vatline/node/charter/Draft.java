@@ -53,6 +53,7 @@ final class Draft {
         }
         ClusterMap old = base.map();
         ClusterMap map = new ClusterMap(old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels());
-        return new Charter(base.fingerprint(), layout, map, seats.getFirst(), firstMembers, tokens);
+        return new Charter(
+                base.fingerprint(), layout, map, seats.getFirst(), firstMembers, tokens, base.restoredKernels());
     }
 }

@@ -11,9 +11,12 @@ import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.runtime.Grant;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out a cluster's first charter. Every founder does this alone from the same configuration, so a new cluster
@@ -47,17 +50,38 @@ public final class Founding {
      * @throws IllegalArgumentException if these nodes cannot hold that layout
      */
     public static Charter charter(String cluster, Layout layout, String adminTokenDigest, List<Founder> founders) {
+        return charter(cluster, layout, adminTokenDigest, founders, null);
+    }
+
+    /** A cluster with an origin has that backup's kernels, dealt out among the nodes of their regions. */
+    public static Charter charter(
+            String cluster, Layout layout, String adminTokenDigest, List<Founder> founders, @Nullable Origin origin) {
         Founding founding = new Founding(layout, founders);
         founding.check();
-        List<Seat> seats = founding.seats();
+        List<Seat> seats = founding.seats(origin == null ? founding.usualRegions() : origin.regions());
         Seat keepers = founding.keepers();
         List<List<Integer>> firstMembers = new ArrayList<>(List.of(keepers.replicas()));
         seats.forEach(seat -> firstMembers.add(seat.replicas()));
-        ClusterMap map = new ClusterMap(cluster, 1, seats.size(), founding.nodes, seats);
+        ClusterMap map = new ClusterMap(
+                cluster, 1, origin == null ? seats.size() : origin.directoryKernels(), founding.nodes, seats);
         List<Token> tokens = List.of(new Token(ADMIN, adminTokenDigest, Grant.everything(ADMIN)));
-        byte[] unsigned = new Charter(0, layout, map, keepers, firstMembers, tokens).encode();
-        long fingerprint = ByteBuffer.wrap(Tokens.sha256(unsigned)).getLong();
-        return new Charter(fingerprint, layout, map, keepers, firstMembers, tokens);
+        int restored = origin == null ? 0 : seats.size();
+        long fingerprint = fingerprint(new Charter(0, layout, map, keepers, firstMembers, tokens, restored), origin);
+        return new Charter(fingerprint, layout, map, keepers, firstMembers, tokens, restored);
+    }
+
+    /** Whether a first charter is that of a cluster with this origin. */
+    public static boolean isFrom(Charter founding, Origin origin) {
+        return fingerprint(founding, origin) == founding.fingerprint()
+                && Origin.of(origin.backup(), founding.map()).equals(origin);
+    }
+
+    /** It covers the backup's number, so a restored cluster refuses the old one's nodes even if all else is the same. */
+    private static long fingerprint(Charter of, @Nullable Origin origin) {
+        long backup = origin == null ? 0 : origin.backup();
+        Charter unsigned = new Charter(
+                backup, of.layout(), of.map(), of.keepers(), of.firstMembers(), of.tokens(), of.restoredKernels());
+        return ByteBuffer.wrap(Tokens.sha256(unsigned.encode())).getLong();
     }
 
     private void check() {
@@ -80,24 +104,33 @@ public final class Founding {
         });
     }
 
+    private List<String> usualRegions() {
+        return nodes.stream()
+                .flatMap(node -> Collections.nCopies(layout.kernelsPerNode(), node.region()).stream())
+                .toList();
+    }
+
     /** Followers are the next nodes of the region, or the nodes of the same rank in the next regions. */
-    private List<Seat> seats() {
+    private List<Seat> seats(List<String> kernelRegions) {
         List<String> regions = List.copyOf(nodesByRegion.keySet());
+        Map<String, Integer> dealt = new HashMap<>();
         List<Seat> seats = new ArrayList<>();
-        for (Member node : nodes) {
-            int rank = membersOf(node.region()).indexOf(node.id());
-            int regionRank = regions.indexOf(node.region());
+        for (String region : kernelRegions) {
+            if (!regions.contains(region)) {
+                throw new IllegalArgumentException(
+                        "the backup has kernels in the region " + Labels.printable(region) + ", and no node is there");
+            }
+            int rank = (dealt.merge(region, 1, Integer::sum) - 1) / layout.kernelsPerNode();
+            int regionRank = regions.indexOf(region);
             List<Integer> replicas = new ArrayList<>();
             for (int step = 0; step < layout.replicas(); step++) {
                 replicas.add(
                         switch (layout.placement()) {
-                            case REGION -> around(membersOf(node.region()), rank + step);
+                            case REGION -> around(membersOf(region), rank + step);
                             case SPREAD -> around(membersOf(around(regions, regionRank + step)), rank);
                         });
             }
-            for (int i = 0; i < layout.kernelsPerNode(); i++) {
-                seats.add(new Seat(seats.size(), node.region(), replicas, List.of()));
-            }
+            seats.add(new Seat(seats.size(), region, replicas, List.of()));
         }
         return seats;
     }

@@ -61,6 +61,12 @@ public final class Keeper {
         }
     }
 
+    /** Gives the newest charter, once a majority has shown that no other keeper had a newer one. */
+    public void confirm(Consumer<Charter> then) {
+        Charter newest = latest;
+        leadership.confirm(() -> then.accept(newest));
+    }
+
     /** Whether it has led for long enough to judge an amendment. */
     public boolean canJudge(Amendment amendment) {
         refresh();

@@ -9,6 +9,7 @@ import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Origin;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -125,7 +126,14 @@ public final class ConfigFile {
 
     private static Charter founding(Section top) {
         Section cluster = top.section(
-                "cluster", "name", "replicas", "placement", "kernels_per_node", "admin_token_sha256", "nodes");
+                "cluster",
+                "name",
+                "replicas",
+                "placement",
+                "kernels_per_node",
+                "admin_token_sha256",
+                "restored",
+                "nodes");
         String name = cluster.label("name");
         Layout layout = new Layout(
                 cluster.number("replicas", 3, 1, 3),
@@ -139,9 +147,13 @@ public final class ConfigFile {
             throw cluster.mistake(
                     "admin_token_sha256", "must be the 64 hexadecimal digits that `vatline token first` prints");
         }
+        Origin origin = cluster.has("restored") ? Origin.parse(cluster.text("restored")) : null;
+        if (cluster.has("restored") && origin == null) {
+            throw cluster.mistake("restored", "must be exactly what `vatline restore --check` prints for the backup");
+        }
         List<Founder> founders = founders(cluster);
         try {
-            return Founding.charter(name, layout, digest, founders);
+            return Founding.charter(name, layout, digest, founders, origin);
         } catch (IllegalArgumentException e) {
             throw cluster.mistake("nodes", "cannot hold this cluster: " + e.getMessage());
         }

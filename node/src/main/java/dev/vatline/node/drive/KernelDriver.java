@@ -6,6 +6,7 @@ import dev.vatline.kernel.bytes.MalformedException;
 import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.log.Leadership;
+import dev.vatline.log.store.View;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -82,6 +83,7 @@ public final class KernelDriver {
     private int committing;
     private boolean isStepQueued;
     private boolean isWaitingForLog;
+    private boolean mustConfirm;
     private boolean isStopped;
     private Loop.@Nullable Timer alarm;
     private long alarmNanos;
@@ -166,6 +168,22 @@ public final class KernelDriver {
             T result = reader.apply(kernel);
             afterNextSeal.add(() -> then.accept(result));
         }));
+    }
+
+    /** Seals at once, and gives {@code then} the rows as sealed. They are committed only after a later {@link #confirm}. */
+    public void cut(Consumer<View> then) {
+        tell(_ -> {
+            readers.addFirst(() -> then.accept(leadership.view()));
+            seal();
+        });
+    }
+
+    /** Runs {@code then} once all that is sealed has committed, and if this leader had not been replaced by now. */
+    public void confirm(Runnable then) {
+        tell(_ -> {
+            afterNextSeal.add(then);
+            mustConfirm = true;
+        });
     }
 
     /** Drops the kernel. Nothing more leaves it, even if its batch commits. */
@@ -292,7 +310,12 @@ public final class KernelDriver {
         unsealedBytes = 0;
         sealedNanos = loop.steadyNanos();
         committing++;
-        leadership.commit(() -> release(outputs, then));
+        if (mustConfirm) {
+            mustConfirm = false;
+            leadership.confirm(() -> release(outputs, then));
+        } else {
+            leadership.commit(() -> release(outputs, then));
+        }
         if (!heldBack.isEmpty()) {
             List<Client> resumed = List.copyOf(heldBack);
             heldBack.clear();

@@ -71,8 +71,8 @@ public final class Copies {
         copiesThisSecond = now == second ? copiesThisSecond + 1 : 1;
         second = now;
         if (copiesThisSecond <= MAX_COPIES_PER_SECOND) {
-            LinkPacket copy =
-                    new LinkPacket(sent.group(), sent.from(), sent.term(), sent.serial(), true, sent.packet());
+            LinkPacket copy = new LinkPacket(
+                    sent.group(), sent.from(), sent.term(), sent.serial(), true, sent.stamp(), sent.packet());
             channels.send(node, Lane.COPIES, copy, true);
         }
     }

@@ -43,8 +43,10 @@ public sealed interface PeerMessage {
      *
      * @param term of the sender's leadership, so that every packet tells where to answer
      * @param serial counts the packets that await an answer, so that a second copy can be known. Zero for the others.
+     * @param stamp the backup for which the sender has just cut, or zero
      */
-    record LinkPacket(int group, int from, long term, long serial, boolean isCopy, byte[] packet) implements ForGroup {}
+    record LinkPacket(int group, int from, long term, long serial, boolean isCopy, long stamp, byte[] packet)
+            implements ForGroup {}
 
     record Replication(int group, byte[] packet) implements ForGroup {}
 
@@ -96,7 +98,7 @@ public sealed interface PeerMessage {
             case Here(long charterVersion) -> out.tag(3).number(charterVersion);
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
-                out.number(link.serial).flag(link.isCopy).bytes(link.packet);
+                out.number(link.serial).flag(link.isCopy).number(link.stamp).bytes(link.packet);
             }
             case Replication(int group, byte[] packet) ->
                 out.tag(Tags.REPLICATION).number(group).bytes(packet);
@@ -148,7 +150,7 @@ public sealed interface PeerMessage {
             case 2 -> new Ping();
             case 3 -> new Here(in.number());
             case Tags.LINK_PACKET ->
-                new LinkPacket(in.count(), in.count(), in.number(), in.number(), in.flag(), in.bytes());
+                new LinkPacket(in.count(), in.count(), in.number(), in.number(), in.flag(), in.number(), in.bytes());
             case Tags.REPLICATION -> new Replication(in.count(), in.bytes());
             case 4 -> new WhoLeads(in.count());
             case 5 -> new Leader(in.count(), in.count() - 1, in.number());

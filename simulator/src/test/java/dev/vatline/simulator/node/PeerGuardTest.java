@@ -46,7 +46,7 @@ class PeerGuardTest {
     @Test
     void aClientCannotSpeakAsANode() {
         Probe probe = new Probe(world, "east-0", new Peer.Client());
-        probe.send(new PeerMessage.LinkPacket(0, 3, 1, 0, false, new byte[8]).encode());
+        probe.send(new PeerMessage.LinkPacket(0, 3, 1, 0, false, 0, new byte[8]).encode());
 
         assertThat(probe.refusal().message()).contains("unknown kind");
     }
@@ -57,8 +57,8 @@ class PeerGuardTest {
         byte[] rubbish = {-1, -1, -1};
         for (byte[] packet : List.of(
                 rubbish,
-                new PeerMessage.LinkPacket(0, 3, 0, 0, false, rubbish).encode(),
-                new PeerMessage.LinkPacket(0, 0, 0, 0, false, rubbish).encode(),
+                new PeerMessage.LinkPacket(0, 3, 0, 0, false, 0, rubbish).encode(),
+                new PeerMessage.LinkPacket(0, 0, 0, 0, false, 0, rubbish).encode(),
                 new PeerMessage.Replication(0, rubbish).encode(),
                 new PeerMessage.CharterCopy(rubbish).encode(),
                 new PeerMessage.Ask(1, rubbish).encode())) {

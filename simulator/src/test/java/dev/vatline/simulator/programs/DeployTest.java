@@ -11,6 +11,7 @@ import dev.vatline.runtime.host.FrontDesk;
 import dev.vatline.runtime.host.ProgramInfo;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.backup.Backups;
 import dev.vatline.simulator.programs.second.Refunding;
 import dev.vatline.simulator.programs.second.Store;
 import java.io.ByteArrayOutputStream;
@@ -29,6 +30,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DeployTest {
     private static final byte[] FIRST = jar("first");
@@ -50,6 +52,19 @@ class DeployTest {
         client.await(till.add(5));
         world.nodeOf("a").destroy();
         assertThat(client.await(till.add(1))).isEqualTo(6);
+    }
+
+    @Test
+    void aRestoredClusterHasTheProgram(@TempDir Path folder) {
+        client.await(client.create("a", Till.class, SHOP.inRegion("south")).add(5));
+
+        Client restored =
+                World.plan().restoring(Backups.take(world, folder)).start().client("east");
+
+        assertThat(restored.await(restored.lookup("a", Till.class).add(1))).isEqualTo(6);
+        assertThat(restored.await(
+                        restored.create("b", Till.class, SHOP.inRegion("west")).add(1)))
+                .isEqualTo(1);
     }
 
     @Test

@@ -1,0 +1,33 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.node.backup.Manifest;
+import java.util.List;
+
+/**
+ * What {@code backup} and {@code restore} say of a backup.
+ *
+ * @param restored the value of {@code cluster.restored} for a cluster that is founded from it
+ * @param tokens those that the old cluster had, which are not restored
+ */
+record BackupSummary(
+        String cluster, String started, int kernels, long rows, long bytes, String restored, List<Holder> tokens) {
+    record Holder(String name, String holder) {}
+
+    static BackupSummary of(Manifest manifest) {
+        return new BackupSummary(
+                manifest.charter().map().cluster(),
+                manifest.started().toString(),
+                manifest.kernels().size(),
+                manifest.rows(),
+                manifest.bytes(),
+                manifest.origin().text(),
+                manifest.charter().tokens().stream()
+                        .map(token -> new Holder(token.name(), token.grant().holder()))
+                        .toList());
+    }
+
+    String describe() {
+        return "cluster %s as of %s: %d kernels, %d rows, %s"
+                .formatted(cluster, started, kernels, rows, Meter.size(bytes));
+    }
+}

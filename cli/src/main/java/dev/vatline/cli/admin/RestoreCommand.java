@@ -1,0 +1,129 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.cli.Json;
+import dev.vatline.cli.cluster.LocalRestore;
+import dev.vatline.log.DataFolder;
+import dev.vatline.node.NodeProcess;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.node.config.ConfigFile;
+import dev.vatline.node.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code vatline restore}. */
+@Command(
+        name = "restore",
+        description = {
+            "Found a new cluster from a backup.",
+            "",
+            "Run it on each new node's machine, with that node's configuration, before the node first starts. Every"
+                    + " configuration needs the line that --check prints. With no configuration, it sets up the local"
+                    + " cluster, which `vatline cluster up` then starts."
+        })
+public final class RestoreCommand implements Callable<Integer> {
+    private record Result(BackupSummary backup, List<String> nodes) {}
+
+    @Parameters(index = "0", paramLabel = "FOLDER", showDefaultValue = Visibility.NEVER, description = "The backup.")
+    private Path folder = Path.of("");
+
+    @Parameters(
+            index = "1..*",
+            paramLabel = "CONFIGURATION",
+            showDefaultValue = Visibility.NEVER,
+            description = "A node whose data folder is to be filled. It must be new or empty.")
+    private List<Path> files = new ArrayList<>();
+
+    @Option(names = "--check", description = "Only read the whole backup through, and say what it holds.")
+    private boolean isCheck;
+
+    @Option(names = "--json", description = "Print the result as one line of JSON.")
+    private boolean json;
+
+    private final Meter meter = new Meter();
+
+    @Override
+    public Integer call() throws IOException {
+        Restore restore = Restore.open(folder);
+        List<NodeConfig> nodes = files.stream().map(ConfigFile::read).toList();
+        List<Integer> kernels = nodes.stream()
+                .flatMap(node -> restore.kernelsOf(node.founding(), node.name()).stream())
+                .distinct()
+                .toList();
+        nodes.forEach(RestoreCommand::requireEmpty);
+        List<Integer> needed = isCheck || nodes.isEmpty() ? restore.allKernels() : kernels;
+        restore.check(needed, meter.toward("Checking", bytesOf(restore, needed)));
+        List<String> restored = new ArrayList<>();
+        if (!isCheck && nodes.isEmpty()) {
+            LocalRestore.found(restore.manifest(), file -> restored.add(fill(restore, ConfigFile.read(file))));
+        } else if (!isCheck) {
+            nodes.forEach(node -> restored.add(fill(restore, node)));
+        }
+        BackupSummary summary = BackupSummary.of(restore.manifest());
+        if (json) {
+            System.out.println(Json.line(new Result(summary, restored)));
+        } else if (isCheck) {
+            System.out.println("The backup is intact. It is of " + summary.describe() + ".");
+            System.out.println("To found a cluster from it, put this line under [cluster] on every node:");
+            System.out.println(restore.manifest().origin().setting());
+        } else {
+            report(summary, restored);
+        }
+        return 0;
+    }
+
+    private void report(BackupSummary summary, List<String> restored) {
+        System.out.println("Restored " + summary.describe() + ", on " + String.join(", ", restored) + ".");
+        System.out.println("Its only token is the admin of its configuration. The old cluster had: "
+                + summary.tokens().stream()
+                        .map(token -> token.name() + " (holder " + token.holder() + ")")
+                        .collect(Collectors.joining(", "))
+                + ".");
+        System.out.println(
+                files.isEmpty() ? "Start it with: vatline cluster up" : "Start the nodes once all are restored.");
+    }
+
+    private String fill(Restore restore, NodeConfig node) {
+        long bytes = bytesOf(restore, restore.kernelsOf(node.founding(), node.name()));
+        try (DataFolder data = NodeProcess.openData(node)) {
+            restore.fill(
+                    data.storage(),
+                    node.founding(),
+                    node.name(),
+                    new SecureRandom().nextLong(),
+                    meter.toward("Restoring " + node.name(), bytes));
+        }
+        return node.name();
+    }
+
+    private static void requireEmpty(NodeConfig node) {
+        if (Files.isDirectory(node.data())) {
+            try (Stream<Path> entries = Files.list(node.data())) {
+                // A file system of its own has this from the start.
+                if (entries.anyMatch(entry -> !entry.endsWith("lost+found"))) {
+                    throw new IllegalStateException(node.data() + ", the data folder of " + node.name()
+                            + ", is not empty. A restore replaces nothing: move it aside first");
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read " + node.data() + ": " + e, e);
+            }
+        }
+    }
+
+    private static long bytesOf(Restore restore, List<Integer> kernels) {
+        return kernels.stream()
+                .mapToLong(kernel -> restore.manifest().kernels().get(kernel).bytes())
+                .sum();
+    }
+}

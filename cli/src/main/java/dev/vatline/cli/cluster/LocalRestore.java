@@ -1,0 +1,53 @@
+package dev.vatline.cli.cluster;
+
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.Folders;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.node.backup.Manifest;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.wire.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Sets the local cluster up anew, in the shape of the one that a backup was taken from. */
+public final class LocalRestore {
+    private LocalRestore() {}
+
+    /** @param fill is given each node's configuration file, and fills its data folder */
+    public static void found(Manifest manifest, Consumer<Path> fill) throws IOException {
+        ClusterPlan plan = planOf(manifest.charter());
+        plan.check();
+        Path folder = Folders.lastingCluster();
+        try (var _ = new ClusterLock()) {
+            if (LocalCluster.existsIn(folder)) {
+                try (LocalCluster old = LocalCluster.open(folder)) {
+                    if (old.isRunning()) {
+                        throw new IllegalStateException(
+                                "the local cluster is running; stop it with 'vatline cluster down'");
+                    }
+                }
+                System.err.println("The stopped cluster's data is now in " + UpCommand.moveAside(folder) + ".");
+            }
+            LocalCluster.prepareForRestore(plan, folder, manifest.origin()).forEach(fill);
+        }
+    }
+
+    /** Local regions are all of one size, so each is as large as the largest was. */
+    private static ClusterPlan planOf(Charter charter) {
+        ClusterMap map = charter.map();
+        Map<String, Long> sizes = map.nodes().stream()
+                .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
+                .collect(Collectors.groupingBy(ClusterMap.Member::region, Collectors.counting()));
+        return ClusterPlan.of(Math.toIntExact(
+                        Collections.max(sizes.values()) * map.regions().size()))
+                .regions(map.regions())
+                .replicas(charter.layout().replicas())
+                .spread(charter.layout().placement() == Placement.SPREAD)
+                .kernelsPerNode(charter.layout().kernelsPerNode());
+    }
+}

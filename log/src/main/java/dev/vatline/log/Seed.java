@@ -1,0 +1,92 @@
+package dev.vatline.log;
+
+import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.log.file.LogFiles;
+import dev.vatline.log.file.Members;
+import dev.vatline.log.file.Position;
+import dev.vatline.log.store.Checkpoint;
+import dev.vatline.log.store.Mark;
+import dev.vatline.platform.disk.Disk;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Makes a replica that starts with rows, in place of an empty one. Every founder of the group must be given the same
+ * rows, or none. Until {@link #finish} it has a checkpoint and no log, which a replica takes for damage. It blocks.
+ */
+public final class Seed implements AutoCloseable {
+    private static final long GENERATION = 1;
+
+    /** As if one leader had written all the rows in one entry, so that an empty replica is behind and gets a snapshot. */
+    private static final Position POSITION = new Position(Position.ORIGIN.index() + 1, 1);
+
+    private static final int WRITE_BYTES = 32 << 20;
+    private static final int ROW_BYTES = 96;
+
+    private static final class Insertion implements Checkpoint.Change {
+        private final Row row;
+
+        Insertion(Row row) {
+            this.row = row;
+        }
+
+        @Override
+        public byte[] key() {
+            return row.key();
+        }
+
+        @Override
+        public byte[] value() {
+            return row.value();
+        }
+    }
+
+    private final int group;
+    private final Disk folder;
+    private final Checkpoint checkpoint;
+    private final BitSet spaces = new BitSet();
+    private final List<Insertion> unwritten = new ArrayList<>();
+    private long unwrittenBytes;
+
+    public Seed(Storage storage, int group) {
+        this.group = group;
+        folder = storage.disk().folder(Storage.folderOf(group));
+        Disk own = folder.folder(Recovery.CHECKPOINT_PREFIX + GENERATION);
+        checkpoint = storage.checkpoints().open(own);
+        own.sync();
+    }
+
+    /** Keys are distinct, and best given in ascending order. */
+    public void add(Row row) {
+        spaces.set(row.key()[0] & 0xFF);
+        unwritten.add(new Insertion(row));
+        unwrittenBytes += ROW_BYTES + row.key().length + row.value().length;
+        if (unwrittenBytes >= WRITE_BYTES) {
+            write();
+        }
+    }
+
+    /** Makes it a whole replica. The salt is a random number. */
+    public void finish(List<Integer> founders, long salt) {
+        write();
+        checkpoint.write(List.of(new Mark(POSITION, Members.founders(founders), spaces).toChange()));
+        LogFiles.begin(folder, group, GENERATION, POSITION, salt);
+    }
+
+    @Override
+    public void close() {
+        checkpoint.close();
+    }
+
+    private void write() {
+        if (!unwritten.isEmpty()) {
+            unwritten.sort(Comparator.comparing(Insertion::key, Arrays::compareUnsigned));
+            checkpoint.write(unwritten);
+            unwritten.clear();
+            unwrittenBytes = 0;
+        }
+    }
+}

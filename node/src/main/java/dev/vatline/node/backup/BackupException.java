@@ -1,0 +1,14 @@
+package dev.vatline.node.backup;
+
+/** A backup could not be taken or used. The message is for an operator. */
+public final class BackupException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    BackupException(String message) {
+        super(message);
+    }
+
+    BackupException(String message, Throwable cause) {
+        super(message + ": " + cause, cause);
+    }
+}

@@ -1,0 +1,109 @@
+package dev.vatline.node.backup;
+
+import dev.vatline.platform.PrivateFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A backup's files while they are written: {@code kernel-N} for each kernel, and then {@code manifest}. */
+final class BackupFolder {
+    static final String MANIFEST = "manifest";
+
+    private final Path path;
+    private final Map<Path, FileChannel> files = new LinkedHashMap<>();
+
+    private BackupFolder(Path path) {
+        this.path = path;
+    }
+
+    static BackupFolder create(Path path) {
+        try {
+            PrivateFiles.createFolder(path);
+            try (Stream<Path> entries = Files.list(path)) {
+                if (entries.findAny().isPresent()) {
+                    throw new BackupException(path + " is not empty: each backup needs a folder of its own");
+                }
+            }
+        } catch (IOException e) {
+            throw new BackupException("cannot make the folder " + path, e);
+        }
+        return new BackupFolder(path);
+    }
+
+    static Path kernelFile(Path folder, int kernel) {
+        return folder.resolve("kernel-" + kernel);
+    }
+
+    KernelFile.Writer write(int kernel) {
+        Path file = kernelFile(path, kernel);
+        return new KernelFile.Writer(file, open(file));
+    }
+
+    /** A manifest that a crash tore has the wrong checksum. */
+    void complete(Manifest manifest) {
+        Path file = path.resolve(MANIFEST);
+        FileChannel channel = open(file);
+        write(file, channel, ByteBuffer.wrap(manifest.encode()));
+        syncAndClose(file, channel);
+        try {
+            syncAndClose(path, FileChannel.open(path));
+            Path parent = path.toRealPath().getParent();
+            if (parent != null && Files.isReadable(parent)) {
+                syncAndClose(parent, FileChannel.open(parent));
+            }
+        } catch (IOException e) {
+            throw new BackupException("cannot sync " + path, e);
+        }
+    }
+
+    /** Deletes what was written. */
+    void discard() {
+        for (Path file : List.copyOf(files.keySet()).reversed()) {
+            try (var _ = files.remove(file)) {
+                Files.deleteIfExists(file);
+            } catch (IOException e) {
+                throw new BackupException("the backup failed, and " + file + " cannot be deleted", e);
+            }
+        }
+    }
+
+    static void write(Path file, FileChannel channel, ByteBuffer bytes) {
+        try {
+            while (bytes.hasRemaining()) {
+                channel.write(bytes);
+            }
+        } catch (IOException e) {
+            throw new BackupException("cannot write " + file, e);
+        }
+    }
+
+    static void syncAndClose(Path file, FileChannel channel) {
+        try (channel) {
+            channel.force(true);
+        } catch (IOException e) {
+            throw new BackupException("cannot sync " + file, e);
+        }
+    }
+
+    private FileChannel open(Path file) {
+        try {
+            FileChannel channel = FileChannel.open(
+                    file,
+                    Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
+                    PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+            files.put(file, channel);
+            return channel;
+        } catch (IOException e) {
+            throw new BackupException("cannot create " + file, e);
+        }
+    }
+}

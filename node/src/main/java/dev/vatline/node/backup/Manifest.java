@@ -1,0 +1,81 @@
+package dev.vatline.node.backup;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Origin;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What a backup says of itself. It is written last, so a folder that has it is complete.
+ *
+ * @param started all that had committed by then is in the backup
+ * @param kernels by number
+ */
+public record Manifest(long id, Instant started, Charter charter, List<KernelFile> kernels) {
+    private static final byte[] MAGIC = "vatline backup\n".getBytes(StandardCharsets.US_ASCII);
+    private static final int FORMAT = 1;
+    private static final int DIGEST_BYTES = 32;
+
+    public Origin origin() {
+        return Origin.of(id, charter.map());
+    }
+
+    public long bytes() {
+        return kernels.stream().mapToLong(KernelFile::bytes).sum();
+    }
+
+    public long rows() {
+        return kernels.stream().mapToLong(KernelFile::rows).sum();
+    }
+
+    byte[] encode() {
+        Encoder out = new Encoder().raw(MAGIC, 0, MAGIC.length).number(FORMAT).number(Store.VERSION);
+        out.number(id).number(started.toEpochMilli()).bytes(charter.encode());
+        byte[] body = out.list(kernels, KernelFile::write).finish();
+        return ByteBuffer.allocate(body.length + DIGEST_BYTES)
+                .put(body)
+                .put(Tokens.sha256(body))
+                .array();
+    }
+
+    /** The magic words, the two formats and the closing digest keep their places in every format. */
+    static Manifest decode(Path file, byte[] bytes) {
+        if (bytes.length < MAGIC.length + DIGEST_BYTES
+                || !Arrays.equals(bytes, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {
+            throw new BackupException(file + " is damaged, or is not the manifest of a Vatline backup");
+        }
+        int end = bytes.length - DIGEST_BYTES;
+        if (!Arrays.equals(Tokens.sha256(Arrays.copyOf(bytes, end)), Arrays.copyOfRange(bytes, end, bytes.length))) {
+            throw new BackupException(file + " is damaged: its checksum is wrong");
+        }
+        try {
+            return Decoder.whole(Arrays.copyOfRange(bytes, MAGIC.length, end), in -> {
+                require(file, "is", in.number(), FORMAT);
+                require(file, "lists rows that are", in.number(), Store.VERSION);
+                return new Manifest(
+                        in.number(),
+                        Instant.ofEpochMilli(in.number()),
+                        Charter.decode(in.bytes()),
+                        in.list(KernelFile::read));
+            });
+        } catch (MalformedException e) {
+            throw new BackupException(file + " cannot be understood: " + e.getMessage());
+        }
+    }
+
+    private static void require(Path file, String subject, long format, int known) {
+        if (format != known) {
+            throw new BackupException(
+                    "%s %s in format %d, and this release reads format %d".formatted(file, subject, format, known));
+        }
+    }
+}

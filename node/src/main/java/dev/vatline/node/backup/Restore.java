@@ -1,0 +1,82 @@
+package dev.vatline.node.backup;
+
+import dev.vatline.kernel.store.Restored;
+import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.log.Seed;
+import dev.vatline.log.Storage;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.platform.wire.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/** Reads a backup, and fills the empty storage of a new cluster's nodes from it. It blocks. */
+public record Restore(Path folder, Manifest manifest) {
+    private static final long MAX_MANIFEST_BYTES = 64 << 20;
+
+    /** Reads only the manifest. */
+    public static Restore open(Path folder) {
+        Path file = folder.resolve(BackupFolder.MANIFEST);
+        try {
+            if (Files.size(file) > MAX_MANIFEST_BYTES) {
+                throw new BackupException(file + " is too large to be the manifest of a Vatline backup");
+            }
+            return new Restore(folder, Manifest.decode(file, Files.readAllBytes(file)));
+        } catch (NoSuchFileException e) {
+            throw new BackupException(
+                    Files.isDirectory(folder)
+                            ? folder + " has no manifest: the backup did not finish, or this is not one"
+                            : "there is no folder " + folder);
+        } catch (IOException e) {
+            throw new BackupException("cannot read " + file, e);
+        }
+    }
+
+    public List<Integer> allKernels() {
+        return IntStream.range(0, manifest.kernels().size()).boxed().toList();
+    }
+
+    /** The kernels that a founder of the new cluster holds. Only their files are needed on its machine. */
+    public List<Integer> kernelsOf(Charter founding, String node) {
+        ClusterMap.Member member = founding.map().named(node);
+        if (!Founding.isFrom(founding, manifest.origin())) {
+            throw new BackupException("the configuration of " + node + " is not for this backup. Put this line under"
+                    + " [cluster] on every node: " + manifest.origin().setting());
+        }
+        if (member == null) {
+            throw new BackupException(node + " is not among cluster.nodes, so it has nothing to restore");
+        }
+        return allKernels().stream()
+                .filter(kernel -> founding.firstMembers(kernel).contains(member.id()))
+                .toList();
+    }
+
+    /** Reads these kernels' files through, and throws at the first fault. */
+    public void check(List<Integer> kernels, LongConsumer bytesRead) {
+        kernels.forEach(kernel -> read(kernel, _ -> {}, bytesRead));
+    }
+
+    /** Writes a founder's replicas. The salt is a random number. */
+    public void fill(Storage storage, Charter founding, String node, long salt, LongConsumer bytesRead) {
+        if (!storage.groups().isEmpty()) {
+            throw new BackupException("the data folder of " + node + " is not empty");
+        }
+        for (int kernel : kernelsOf(founding, node)) {
+            try (Seed seed = new Seed(storage, kernel)) {
+                seed.add(Restored.row());
+                read(kernel, seed::add, bytesRead);
+                seed.finish(founding.firstMembers(kernel), salt);
+            }
+        }
+    }
+
+    private void read(int kernel, Consumer<Row> action, LongConsumer bytesRead) {
+        manifest.kernels().get(kernel).readRows(BackupFolder.kernelFile(folder, kernel), action, bytesRead);
+    }
+}

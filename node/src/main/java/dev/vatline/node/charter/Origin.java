@@ -1,0 +1,65 @@
+package dev.vatline.node.charter;
+
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.platform.wire.ClusterMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The backup that a cluster is founded from, and the kernels that it must therefore have. Its text, such as {@code
+ * 5f3a09c2d1e84b67 6 eu*3 us*3 eu*1}, is the setting {@code cluster.restored}.
+ *
+ * @param regions of each kernel, by its number
+ */
+public record Origin(long backup, int directoryKernels, List<String> regions) {
+    private static final Pattern RUN = Pattern.compile("([^*]+)\\*([1-9][0-9]{0,4})");
+
+    public static Origin of(long backup, ClusterMap map) {
+        return new Origin(
+                backup,
+                map.directoryKernels(),
+                map.kernels().stream().map(ClusterMap.Seat::region).toList());
+    }
+
+    /** Null if the text is not one that {@link #text} gives. */
+    public static @Nullable Origin parse(String text) {
+        String[] words = text.strip().split("\\s+", -1);
+        if (words.length < 3 || !words[0].matches("[0-9a-fA-F]{16}") || !words[1].matches("[1-9][0-9]{0,4}")) {
+            return null;
+        }
+        List<String> regions = new ArrayList<>();
+        for (int i = 2; i < words.length; i++) {
+            Matcher run = RUN.matcher(words[i]);
+            if (!run.matches() || regions.size() + Integer.parseInt(run.group(2)) > Names.MAX_KERNELS) {
+                return null;
+            }
+            regions.addAll(Collections.nCopies(Integer.parseInt(run.group(2)), run.group(1)));
+        }
+        int directoryKernels = Integer.parseInt(words[1]);
+        return directoryKernels > regions.size()
+                ? null
+                : new Origin(HexFormat.fromHexDigitsToLong(words[0]), directoryKernels, List.copyOf(regions));
+    }
+
+    public String text() {
+        StringBuilder text = new StringBuilder("%016x %d".formatted(backup, directoryKernels));
+        int start = 0;
+        for (int end = 1; end <= regions.size(); end++) {
+            if (end == regions.size() || !regions.get(end).equals(regions.get(start))) {
+                text.append(' ').append(regions.get(start)).append('*').append(end - start);
+                start = end;
+            }
+        }
+        return text.toString();
+    }
+
+    /** The line for a configuration file. */
+    public String setting() {
+        return "restored = \"" + text() + "\"";
+    }
+}

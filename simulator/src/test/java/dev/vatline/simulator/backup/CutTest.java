@@ -1,0 +1,154 @@
+package dev.vatline.simulator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.backup.Backup;
+import dev.vatline.node.backup.BackupException;
+import dev.vatline.node.backup.KernelFile;
+import dev.vatline.node.backup.Manifest;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.simulator.Fault;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulationFailure;
+import dev.vatline.simulator.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup that is taken among payments and faults either fails, or restores with all the money. */
+class CutTest {
+    private static final int BACKUPS = 3;
+
+    @TempDir
+    Path folder;
+
+    /** {@code -Dseeds=N} runs more. */
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aBackupAmongFaultsIsRightOrAbsent(long seed) {
+        World world = plan(seed).start();
+        new Market(world);
+        List<Restore> taken = new ArrayList<>(List.of(Backups.take(world, folder.resolve("calm"))));
+        world.injectFaults(EnumSet.allOf(Fault.class), Duration.ofMillis(1500));
+        for (int attempt = 0; attempt < BACKUPS; attempt++) {
+            Path path = folder.resolve("attempt-" + attempt);
+            world.run(Duration.ofMillis(world.random().nextInt(1000)));
+            try {
+                taken.add(Backups.take(world, path));
+            } catch (BackupException e) {
+                assertThat(e).hasMessageStartingWith("no backup was made: ");
+                assertThat(path).isEmptyDirectory();
+                world.heal();
+                world.run(Duration.ofSeconds(7));
+                world.injectFaults(EnumSet.allOf(Fault.class), Duration.ofMillis(1500));
+            }
+        }
+        taken.forEach(backup -> Market.audit(plan(seed).restoring(backup).start()));
+    }
+
+    /** The control: each kernel's copy is sound, but they are from two moments. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void copiesTakenSeparatelyFailTheSameAudit(long seed) throws IOException {
+        World world = plan(seed).start();
+        new Market(world);
+        Restore first = Backups.take(world, folder.resolve("first"));
+        Restore second = Backups.take(world, folder.resolve("second"));
+        Market.audit(plan(seed).restoring(first).start());
+
+        Files.copy(
+                second.folder().resolve("kernel-1"),
+                first.folder().resolve("kernel-1"),
+                StandardCopyOption.REPLACE_EXISTING);
+        Manifest manifest = first.manifest();
+        List<KernelFile> files = new ArrayList<>(manifest.kernels());
+        files.set(1, second.manifest().kernels().get(1));
+        Restore mixed =
+                new Restore(first.folder(), new Manifest(manifest.id(), manifest.started(), manifest.charter(), files));
+
+        assertThatThrownBy(() -> Market.audit(plan(seed).restoring(mixed).start()))
+                .isInstanceOf(SimulationFailure.class);
+        assertThatThrownBy(() -> Restore.open(first.folder()).check(List.of(1), _ -> {}))
+                .isInstanceOf(BackupException.class);
+    }
+
+    @Test
+    void aLeaderThatDiesAtAnyStepFailsTheBackupOrLeavesItRight() {
+        int failures = 0;
+        for (int step = 1; step <= 24; step++) {
+            World world = plan(1).start();
+            new Market(world);
+            SimulatedNode victim = world.leaderOf(4);
+            int[] remaining = {step};
+            Path path = folder.resolve("step-" + step);
+            Backup.Waiter waiter = reply -> {
+                if (--remaining[0] == 0) {
+                    victim.crash();
+                }
+                return world.await(reply);
+            };
+            try {
+                Backup.take(world.operator("east"), waiter, path, step, world.now(), (_, _, _) -> {});
+                Market.audit(plan(1).restoring(Restore.open(path)).start());
+            } catch (BackupException e) {
+                assertThat(e).hasMessageContaining("kernel 4");
+                assertThat(path).isEmptyDirectory();
+                failures++;
+            }
+        }
+        assertThat(failures).isGreaterThan(12);
+    }
+
+    /** Its successor does not stamp packets, and it does not know that it has one. */
+    @Test
+    void aLeaderThatIsCutOffFromItsFollowersCannotConfirm() {
+        World world = plan(1).start();
+        SimulatedNode leader = world.leaderOf(1);
+        world.settle();
+        Backup.Waiter waiter = reply -> {
+            AdminReply answer = world.await(reply);
+            if (answer instanceof AdminReply.Reports) {
+                world.network()
+                        .partition(
+                                List.of(leader.host()),
+                                world.nodes().stream()
+                                        .filter(node -> !node.equals(leader))
+                                        .map(SimulatedNode::host)
+                                        .toList());
+            }
+            return answer;
+        };
+
+        assertThatThrownBy(() -> Backup.take(world.operator("east"), waiter, folder, 1, world.now(), (_, _, _) -> {}))
+                .hasMessageContaining("kernel 1 on east-1: its leader has changed");
+    }
+
+    private static Plan plan(long seed) {
+        Plan plan = World.plan().seed(seed).logTuning(seed % 3 == 0 ? LogTuning.DEFAULT : LogTuning.TINY);
+        return switch ((int) (seed % 4)) {
+            case 0 -> plan.nodesPerRegion(1).replicas(1);
+            case 1 -> plan.regions("east", "west");
+            case 2 -> plan.nodesPerRegion(1).spreadReplicas();
+            default -> plan.regions("east").nodesPerRegion(4).kernelsPerNode(2);
+        };
+    }
+}
