@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 public final class LocalRestore {
     private LocalRestore() {}
 
-    /** @param fill is given each node's configuration file, and fills its data folder */
+    /** Gives each configuration file to {@code fill}, which fills that data folder. */
     public static void found(Manifest manifest, Consumer<Path> fill) throws IOException {
         ClusterPlan plan = planOf(manifest.charter());
         plan.check();

@@ -66,7 +66,7 @@ public final class Store {
     }
 
     /** Sets serial numbers aside, and returns the first. */
-    public long takeSerials(int serials) {
+    public long takeSerials(long serials) {
         changes++;
         nextSerial += serials;
         return nextSerial - serials;

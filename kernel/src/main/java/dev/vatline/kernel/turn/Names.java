@@ -15,7 +15,8 @@ public final class Names {
     /** Serial numbers below this one are well known. */
     public static final long FIRST_SERIAL = 16;
 
-    private static final long SERIALS = 1L << 46;
+    /** How many serial numbers a kernel has. */
+    public static final long SERIALS = 1L << 46;
 
     /** What a name names. */
     public enum Kind {

@@ -49,6 +49,8 @@ public final class Backup {
     }
 
     /**
+     * Returns once the backup is complete and synced.
+     *
      * @param random a number that no other backup has had
      * @param now the backup will hold all that had committed by this time
      * @throws BackupException and then nothing is left in the folder

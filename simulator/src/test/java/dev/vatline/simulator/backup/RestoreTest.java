@@ -55,7 +55,8 @@ class RestoreTest {
 
         World restored = plan().restoring(Backups.take(world, folder)).start();
 
-        restored.skip(Duration.ofHours(49));
+        restored.skip(Duration.ofHours(25));
+        restored.skip(Duration.ofHours(25));
         Client next = restored.client("west");
         Account payee = next.lookup("bob", Account.class);
         assertThat(next.await(payee.balance())).isEqualTo(2);

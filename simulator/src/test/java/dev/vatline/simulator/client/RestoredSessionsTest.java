@@ -1,7 +1,6 @@
 package dev.vatline.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
@@ -72,12 +71,35 @@ class RestoredSessionsTest extends ClientTestBase {
         restored.settle();
         assertThat(restored.census().sessions()).isZero();
         Client next = restored.client("east");
-        assertThat(catchThrowableOfType(
-                                Failure.class,
-                                () -> next.await(next.lookup("desk", Desk.class).announce(0)))
-                        .certainty())
-                .isEqualTo(Failure.Certainty.NOT_RUN);
+        assertFails(
+                () -> next.await(next.lookup("desk", Desk.class).announce(0)), Failure.Certainty.THREW, "NoSuchObject");
         restored.assertTablesEmpty();
+    }
+
+    @Test
+    void aCallIdThatTheOldClusterUsedAfterTheBackupIsNotUsedAgain() {
+        List<Long> callIds = new ArrayList<>();
+        Client feed = feedIn(world);
+        Desk desk = desk(feed, "desk", 4);
+        feed.await(desk.listen(listenerOf(feed, callIds)));
+        World restored = restoreAfter(Duration.ZERO);
+
+        Client standby = world.clientProcess("standby", "east", options -> options.named("feed"))
+                .client();
+        for (Client client : List.of(standby, feedIn(restored))) {
+            listenerOf(client, callIds);
+            Desk found = client.await(client.lookup("desk", Desk.class));
+            upTo(100).stream().map(found::announce).toList().forEach(client::await);
+        }
+
+        assertThat(callIds).hasSize(200).doesNotHaveDuplicates();
+    }
+
+    private static Desk.Listener listenerOf(Client client, List<Long> callIds) {
+        return client.publish("listener", Desk.Listener.class, number -> {
+            callIds.add(client.callId());
+            return Promise.of(number);
+        });
     }
 
     private World restoreAfter(Duration age) {
