@@ -4,7 +4,7 @@ import dev.vatline.node.backup.Manifest;
 import java.util.List;
 
 /**
- * What {@code backup} and {@code restore} say of a backup.
+ * What the commands say of a backup.
  *
  * @param restored the value of {@code cluster.restored} for a cluster that is founded from it
  * @param tokens those that the old cluster had, which are not restored

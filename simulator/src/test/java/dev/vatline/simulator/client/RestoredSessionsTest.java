@@ -71,8 +71,7 @@ class RestoredSessionsTest extends ClientTestBase {
         restored.settle();
         assertThat(restored.census().sessions()).isZero();
         Client next = restored.client("east");
-        assertFails(
-                () -> next.await(next.lookup("desk", Desk.class).announce(0)), Failure.Certainty.THREW, "NoSuchObject");
+        assertFails(() -> next.await(next.lookup("desk", Desk.class).announce(0)), Failure.Certainty.THREW, "VatEnded");
         restored.assertTablesEmpty();
     }
 
