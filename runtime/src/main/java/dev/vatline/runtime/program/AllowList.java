@@ -47,7 +47,7 @@ final class AllowList {
     /** Members that are refused in every class that has them, with the reason. */
     private static final Map<String, String> MEMBERS = reasons(Map.of(
             "wait notify notifyAll parallel parallelStream parallelSort parallelPrefix parallelSetAll parallelMultiply"
-                    + " mapConcurrent",
+                    + " mapConcurrent groupingByConcurrent toConcurrentMap",
             "it uses threads",
             "printStackTrace",
             "it writes to the node's output",
@@ -58,6 +58,10 @@ final class AllowList {
 
     private static final Set<String> SYSTEM_PROPERTY_READERS =
             words("java/lang/", "Boolean.getBoolean Integer.getInteger Long.getLong");
+
+    private static final Set<String> UNMETERED_OVERLOADS = words("java/", """
+            math/MathContext.<init>(Ljava/lang/String;)V util/Base64.getMimeEncoder(I[B)Ljava/util/Base64$Encoder;
+            """);
 
     private static final Set<String> SUPERCLASSES = words("", """
             java/lang/Object java/lang/Record java/lang/Enum java/lang/Throwable dev/vatline/api/Durable
@@ -84,6 +88,11 @@ final class AllowList {
     /** A subclass of anything else could reach its parent's members under a name that is not checked. */
     static boolean allowsSuperclass(String name) {
         return SUPERCLASSES.contains(name) || THROWABLE.matcher(name).matches();
+    }
+
+    /** Takes the class, a dot, the method and its descriptor. */
+    static boolean isUnmeteredOverload(String method) {
+        return UNMETERED_OVERLOADS.contains(method);
     }
 
     /** Why a member is refused, or null if it is allowed. */

@@ -17,7 +17,7 @@ enum Growth {
     DIGITS,
     /** Its {@code int} is an exponent. */
     POWER,
-    /** It returns a stream that can be endless. */
+    /** It returns a stream that can be endless, or whose elements are much larger than their source. */
     STREAM;
 
     private static final Set<String> SIZED_CLASSES = AllowList.words("java/", """
@@ -25,19 +25,17 @@ enum Growth {
             util/LinkedHashSet util/PriorityQueue
             """);
     private static final Set<String> SIZED_METHODS = AllowList.words("", """
-            allocate copyOf copyOfRange ensureCapacity indent nCopies newHashMap newHashSet newLinkedHashMap
-            newLinkedHashSet setLength windowFixed windowSliding
+            allocate copyOf ensureCapacity nCopies newHashMap newHashSet newLinkedHashMap
+            newLinkedHashSet padNext setLength windowFixed windowSliding
             """);
     private static final Set<String> DIGIT_METHODS = AllowList.words("", """
-            clearBit divide flipBit movePointLeft movePointRight probablePrime scaleByPowerOfTen setBit setScale
+            clearBit divide flipBit movePointLeft movePointRight scaleByPowerOfTen setBit setScale
             shiftLeft shiftRight
             """);
-    private static final Set<String> STREAM_SOURCES =
-            AllowList.words("", "datesUntil doubles generate ints iterate longs range rangeClosed");
-
-    static boolean needsGuard(MemberRefEntry member) {
-        return of(member) != null || Texts.replacing(member) != null;
-    }
+    private static final Set<String> STREAM_SOURCES = AllowList.words("", """
+            boxed chars codePoints datesUntil doubles equiDoubles gather generate ints iterate lines longs range
+            rangeClosed results rngs splits
+            """);
 
     static @Nullable Growth of(MemberRefEntry member) {
         String owner = member.owner().asInternalName();
@@ -51,7 +49,8 @@ enum Growth {
         } else if (!type.parameterList().contains(ConstantDescs.CD_int)) {
             return null;
         } else if (owner.startsWith("java/math/")) {
-            boolean precision = owner.endsWith("MathContext") && name.equals("<init>");
+            boolean precision = name.equals("<init>")
+                    && (owner.endsWith("MathContext") || type.descriptorString().equals("(ILjava/util/Random;)V"));
             return name.equals("pow") ? POWER : DIGIT_METHODS.contains(name) || precision ? DIGITS : null;
         } else if (name.equals("repeat")) {
             return COPIES;

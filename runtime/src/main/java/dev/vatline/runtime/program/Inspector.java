@@ -146,8 +146,8 @@ final class Inspector {
                 }
                 boolean assigns = handle.kind() == MethodHandleInfo.REF_putField
                         || handle.kind() == MethodHandleInfo.REF_putStatic;
-                if (assigns || handle.kind() == MethodHandleInfo.REF_getStatic || Growth.needsGuard(member)) {
-                    refuse("a method reference to " + dotted(fullName(member)) + " cannot be metered: use a lambda");
+                if (assigns || handle.kind() == MethodHandleInfo.REF_getStatic) {
+                    refuse("a handle to the field " + dotted(fullName(member)) + " is not allowed");
                 }
             }
             default -> {}
@@ -182,6 +182,9 @@ final class Inspector {
                 objection = objectionToSignature(
                         MethodTypeDesc.ofDescriptor(member.type().stringValue()));
             }
+        }
+        if (AllowList.isUnmeteredOverload(fullName(member) + member.type().stringValue())) {
+            objection = "this form of it cannot be metered, so use another";
         }
         if (objection != null) {
             String used = name.equals("<init>") ? "new " + dotted(owner) : dotted(owner) + "." + name;

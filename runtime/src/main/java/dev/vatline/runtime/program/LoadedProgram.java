@@ -86,6 +86,11 @@ public final class LoadedProgram implements Code {
         Meter.current().throwIfAborted();
     }
 
+    @Override
+    public void noteThrown(Throwable error) {
+        Meter.current().noteThrown(error);
+    }
+
     private void addDurableTypes(List<Class<?>> classes) {
         List<String> problems = new ArrayList<>();
         for (Class<?> type : classes) {
@@ -106,6 +111,9 @@ public final class LoadedProgram implements Code {
 
     /** Sees the program's own classes, the JDK's, the API and the meter. It cannot see the rest of the node. */
     private static final class Loader extends ClassLoader {
+        private static final Set<String> METERING_CLASSES =
+                Set.of(Meter.class.getName(), Forecast.class.getName(), Streams.class.getName(), Texts.class.getName());
+
         private final Map<String, byte[]> metered = new HashMap<>();
 
         Loader(Map<String, ClassModel> models) {
@@ -143,9 +151,7 @@ public final class LoadedProgram implements Code {
 
         @Override
         protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-            if (name.startsWith("dev.vatline.api.")
-                    || name.equals(Meter.class.getName())
-                    || name.equals(Texts.class.getName())) {
+            if (name.startsWith("dev.vatline.api.") || METERING_CLASSES.contains(name)) {
                 return Class.forName(name, false, Meter.class.getClassLoader());
             }
             byte[] bytes = metered.get(name);

@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -29,6 +30,10 @@ public final class Meter {
             Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 8);
 
     private static final long MAX_NUMBER_BITS = 100_000;
+
+    /** In one JDK call, such as one that searches a list for each element of another. */
+    private static final long MAX_COMPARISONS = 500_000_000;
+
     private static final int STEPS_BETWEEN_CHECKS = 4096;
 
     /** So that slow JDK methods reach a check of the time sooner. It is not charged. */
@@ -83,7 +88,8 @@ public final class Meter {
     }
 
     /** Starts an exception handler. */
-    public void caught(int methodDepth) {
+    public void caught(Throwable error, int methodDepth) {
+        noteThrown(error);
         depth = methodDepth;
         step();
     }
@@ -152,6 +158,21 @@ public final class Meter {
         return stream.filter(_ -> passes());
     }
 
+    void reserveComparisons(double comparisons) {
+        if (comparisons > MAX_COMPARISONS) {
+            throw abort("one call could have needed more than " + MAX_COMPARISONS + " comparisons");
+        }
+    }
+
+    /** These errors can strike in the middle of the runtime's own work, so the turn must not go on after one. */
+    void noteThrown(Throwable error) {
+        if (error instanceof StackOverflowError) {
+            stop("it overflowed the stack");
+        } else if (error instanceof OutOfMemoryError) {
+            stop("it asked for more memory than there is");
+        }
+    }
+
     void throwIfAborted() {
         if (aborted != null) {
             throw aborted;
@@ -190,11 +211,15 @@ public final class Meter {
         }
     }
 
-    private TurnAborted abort(String reason) {
+    TurnAborted abort(String reason) {
+        stop(reason);
+        return Objects.requireNonNull(aborted);
+    }
+
+    private void stop(String reason) {
+        untilCheck = 0;
         if (aborted == null) {
             aborted = new TurnAborted("the turn was undone because " + reason);
         }
-        untilCheck = 0;
-        return aborted;
     }
 }

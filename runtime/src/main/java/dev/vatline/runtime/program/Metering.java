@@ -1,7 +1,10 @@
 package dev.vatline.runtime.program;
 
+import static dev.vatline.runtime.program.Operands.load;
+import static dev.vatline.runtime.program.Operands.store;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_Throwable;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -19,15 +22,14 @@ import java.util.stream.Stream;
 
 /**
  * Rewrites one method to call the {@link Meter}: on entry and return, before each backward jump, in each exception
- * handler, before each array and each JDK call that takes a size, and after each other JDK call and each
- * string concatenation.
+ * handler, before each array, concatenation and JDK call whose cost can be foreseen, and after each JDK call.
  */
 final class Metering implements CodeTransform {
     private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
 
-    private static final ClassDesc TEXTS = ClassDesc.of(Texts.class.getName());
+    private static final ClassDesc RECORD_METHODS = ClassDesc.of("java.lang.runtime.ObjectMethods");
 
-    /** Their methods take a short, fixed time and allocate next to nothing. */
+    /** Unless they take text, their methods take a short, fixed time and allocate next to nothing. */
     private static final Set<String> CHEAP =
             AllowList.words("java/lang/", "Boolean Byte Character Double Enum Float Integer Long Math Record Short");
 
@@ -39,28 +41,29 @@ final class Metering implements CodeTransform {
 
     private final CodeAttribute code;
     private final boolean isInitializer;
+    private final boolean isToString;
     private final Set<Label> passed = new HashSet<>();
     private final Set<Label> handlers = new HashSet<>();
     private int meterSlot;
     private int depthSlot;
 
-    private Metering(CodeAttribute code, boolean isInitializer) {
+    private Metering(CodeAttribute code, MethodModel method) {
         this.code = code;
-        this.isInitializer = isInitializer;
+        this.isInitializer = method.methodName().equalsString("<clinit>");
+        this.isToString = method.methodName().equalsString("toString")
+                && method.methodTypeSymbol().returnType().equals(CD_String);
     }
 
     static byte[] rewrite(ClassModel model, ClassHierarchyResolver hierarchy) {
-        return ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy))
-                .transformClass(model, (builder, element) -> {
-                    if (element instanceof MethodModel method
-                            && method.code().orElse(null) instanceof CodeAttribute code) {
-                        Metering metering =
-                                new Metering(code, method.methodName().equalsString("<clinit>"));
-                        builder.transformMethod(method, MethodTransform.transformingCode(metering));
-                    } else {
-                        builder.with(element);
-                    }
-                });
+        ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
+        return files.transformClass(MethodReferences.expand(model, files), (builder, element) -> {
+            if (element instanceof MethodModel method && method.code().orElse(null) instanceof CodeAttribute code) {
+                Metering metering = new Metering(code, method);
+                builder.transformMethod(method, MethodTransform.transformingCode(metering));
+            } else {
+                builder.with(element);
+            }
+        });
     }
 
     /** Whether a static field is one of a compiler's arrays, for an enum or a switch. Code gets a copy of those. */
@@ -87,21 +90,27 @@ final class Metering implements CodeTransform {
                 passed.add(target.label());
                 out.with(element);
                 if (handlers.contains(target.label())) {
-                    call(out.aload(meterSlot).iload(depthSlot), "caught", CD_int);
+                    call(out.dup().aload(meterSlot).swap().iload(depthSlot), "caught", CD_Throwable, CD_int);
                 }
             }
             case BranchInstruction branch -> jump(Stream.of(branch.target()), element, out);
             case TableSwitchInstruction table -> jump(targets(table.defaultTarget(), table.cases()), element, out);
             case LookupSwitchInstruction table -> jump(targets(table.defaultTarget(), table.cases()), element, out);
-            case ReturnInstruction _ ->
+            case ReturnInstruction _ -> {
+                if (isToString) {
+                    // The JDK may be gathering the text of many objects, each of which returns the same long string.
+                    Forecasting.forecast(out.dup(), "print");
+                }
                 call(out.aload(meterSlot).iload(depthSlot), "leave", CD_int).with(element);
+            }
             case NewPrimitiveArrayInstruction array -> newArray(1, bytesOf(array.typeKind()), element, out);
             case NewReferenceArrayInstruction _ -> newArray(1, Long.BYTES, element, out);
             case NewMultiArrayInstruction array -> newArray(array.dimensions(), Long.BYTES, element, out);
             case InvokeInstruction invocation -> invoke(invocation, out);
             case InvokeDynamicInstruction dynamic
-            when dynamic.typeSymbol().returnType().equals(CD_String) ->
-                call(out.with(element).aload(meterSlot), "called");
+            when dynamic.bootstrapMethod().owner().equals(RECORD_METHODS) -> Forecasting.recordMethod(dynamic, out);
+            case InvokeDynamicInstruction dynamic
+            when dynamic.typeSymbol().returnType().equals(CD_String) -> concatenate(dynamic, out);
             case FieldInstruction field -> access(field, out);
             default -> out.with(element);
         }
@@ -139,15 +148,27 @@ final class Metering implements CodeTransform {
         load(lengths, slots, out).with(allocation);
     }
 
+    private void concatenate(InvokeDynamicInstruction concatenation, CodeBuilder out) {
+        List<ClassDesc> parts = concatenation.typeSymbol().parameterList();
+        int[] slots = store(parts, out);
+        out.aload(meterSlot).dconst_0();
+        for (int i = 0; i < slots.length; i++) {
+            if (!parts.get(i).isPrimitive()) {
+                out.aload(slots[i])
+                        .invokestatic(Forecasting.FORECAST, "length", MethodTypeDesc.of(CD_double, CD_Object))
+                        .dadd();
+            }
+        }
+        call(out.loadConstant(Character.BYTES), "reserve", CD_double, CD_int);
+        load(parts, slots, out).with(concatenation);
+    }
+
     private void invoke(InvokeInstruction invocation, CodeBuilder out) {
-        MethodTypeDesc replacement = Texts.replacing(invocation.method());
-        if (replacement != null) {
-            call(
-                    out.invokestatic(TEXTS, invocation.name().stringValue(), replacement)
-                            .aload(meterSlot),
-                    "called");
+        if (Replacements.replace(invocation, out)) {
+            call(out.aload(meterSlot), "called");
             return;
         }
+        Forecasting.takePrecautions(invocation, out);
         Growth growth = Growth.of(invocation.method());
         if (growth != null && growth != Growth.STREAM) {
             reserve(growth, invocation.typeSymbol().parameterList(), out);
@@ -159,11 +180,16 @@ final class Metering implements CodeTransform {
         } else if (growth == Growth.STREAM) {
             ClassDesc stream = invocation.typeSymbol().returnType();
             out.invokestatic(METER, "watch", MethodTypeDesc.of(stream, stream));
-        } else if ((AllowList.isReserved(owner) && !CHEAP.contains(owner)) || owner.startsWith("[")) {
+        } else if ((AllowList.isReserved(owner) && !isCheap(invocation)) || owner.startsWith("[")) {
             boolean isSmall = owner.startsWith("java/")
                     && SMALL.contains(invocation.name().stringValue());
             call(out.aload(meterSlot), isSmall ? "calledSmall" : "called");
         }
+    }
+
+    private static boolean isCheap(InvokeInstruction invocation) {
+        return CHEAP.contains(invocation.owner().asInternalName())
+                && !invocation.typeSymbol().parameterList().contains(CD_String);
     }
 
     /** Compilers leave a new object on the stack after its constructor. Code that does not will fail to load. */
@@ -216,24 +242,6 @@ final class Metering implements CodeTransform {
                 && isCompilersArray(field.name().stringValue(), type.isArray())) {
             out.invokevirtual(type, "clone", MethodTypeDesc.of(CD_Object)).checkcast(type);
         }
-    }
-
-    /** Moves values from the top of the stack to new locals. */
-    private static int[] store(List<ClassDesc> types, CodeBuilder out) {
-        int[] slots = new int[types.size()];
-        for (int i = slots.length - 1; i >= 0; i--) {
-            TypeKind kind = TypeKind.from(types.get(i));
-            slots[i] = out.allocateLocal(kind);
-            out.storeLocal(kind, slots[i]);
-        }
-        return slots;
-    }
-
-    private static CodeBuilder load(List<ClassDesc> types, int[] slots, CodeBuilder out) {
-        for (int i = 0; i < slots.length; i++) {
-            out.loadLocal(TypeKind.from(types.get(i)), slots[i]);
-        }
-        return out;
     }
 
     private static CodeBuilder call(CodeBuilder out, String method, ClassDesc... parameters) {

@@ -1,24 +1,19 @@
 package dev.vatline.runtime.program;
 
-import java.lang.classfile.constantpool.MemberRefEntry;
-import java.lang.constant.MethodTypeDesc;
-import java.lang.invoke.MethodType;
-import java.lang.reflect.Modifier;
 import java.util.Arrays;
-import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Metered forms of the JDK's text methods whose cost can explode. {@link Metering} calls one of these in place of the
- * method with the same name, whose receiver is the first parameter here.
- */
+/** Metered forms of the JDK's text methods whose cost can explode. See {@link Replacements}. */
 public final class Texts {
+    /** What a string of its own costs each line. */
+    private static final int BYTES_PER_LINE = 48;
+
     /** Counts a step for each character that a regular expression looks at. */
     private record Watched(CharSequence text, Meter meter) implements CharSequence {
         Watched(CharSequence text) {
@@ -38,6 +33,7 @@ public final class Texts {
 
         @Override
         public CharSequence subSequence(int start, int end) {
+            meter.step();
             return text.subSequence(start, end);
         }
 
@@ -47,26 +43,16 @@ public final class Texts {
         }
     }
 
-    private static final Set<String> SIGNATURES = Arrays.stream(Texts.class.getDeclaredMethods())
-            .filter(method -> Modifier.isPublic(method.getModifiers()))
-            .map(method -> method.getName()
-                    + MethodType.methodType(method.getReturnType(), method.getParameterTypes())
-                            .descriptorString())
-            .collect(Collectors.toUnmodifiableSet());
-
     private Texts() {}
 
-    /** The type of the method that replaces this one, or null. */
-    static @Nullable MethodTypeDesc replacing(MemberRefEntry member) {
-        String owner = member.owner().asInternalName();
-        String type = member.type().stringValue();
-        if (!type.startsWith("(") || !(owner.equals("java/lang/String") || owner.startsWith("java/util/regex/"))) {
-            return null;
-        }
-        String name = member.name().stringValue();
-        boolean isStatic = name.equals("join") || (owner.endsWith("Pattern") && name.equals("matches"));
-        String replacement = isStatic ? type : "(L" + owner + ";" + type.substring(1);
-        return SIGNATURES.contains(name + replacement) ? MethodTypeDesc.ofDescriptor(replacement) : null;
+    public static Pattern compile(String expression) {
+        return compile(expression, 0);
+    }
+
+    /** Preparing to search for a literal can take time in the square of its length. */
+    public static Pattern compile(String expression, int flags) {
+        Meter.current().reserveComparisons(Math.pow(expression.length(), 2) / 2);
+        return Pattern.compile(expression, flags);
     }
 
     public static Matcher matcher(Pattern pattern, CharSequence text) {
@@ -90,11 +76,11 @@ public final class Texts {
     }
 
     public static boolean matches(String expression, CharSequence text) {
-        return matcher(Pattern.compile(expression), text).matches();
+        return matcher(compile(expression), text).matches();
     }
 
     public static boolean matches(String text, String expression) {
-        return matcher(Pattern.compile(expression), text).matches();
+        return matcher(compile(expression), text).matches();
     }
 
     public static String[] split(Pattern pattern, CharSequence text, int limit) {
@@ -106,7 +92,7 @@ public final class Texts {
     }
 
     public static String[] split(String text, String expression, int limit) {
-        return split(Pattern.compile(expression), text, limit);
+        return split(compile(expression), text, limit);
     }
 
     public static String[] split(String text, String expression) {
@@ -114,28 +100,65 @@ public final class Texts {
     }
 
     public static String replaceAll(String text, String expression, String replacement) {
-        return matcher(Pattern.compile(expression), text).replaceAll(replacement);
+        return replaceAll(matcher(compile(expression), text), replacement);
+    }
+
+    public static String replaceAll(Matcher matcher, String replacement) {
+        return replaceAll(matcher, _ -> replacement);
+    }
+
+    public static String replaceAll(Matcher matcher, Function<MatchResult, String> replacements) {
+        return matcher.replaceAll(match -> {
+            Meter.current().called();
+            return replacements.apply(match);
+        });
+    }
+
+    public static String[] splitWithDelimiters(Pattern pattern, CharSequence text, int limit) {
+        return pattern.splitWithDelimiters(new Watched(text), limit);
+    }
+
+    public static String[] splitWithDelimiters(String text, String expression, int limit) {
+        return splitWithDelimiters(compile(expression), text, limit);
+    }
+
+    public static String indent(String text, int spaces) {
+        Meter.current().reserve((double) text.lines().count() * (Math.max(0, spaces) + (double) BYTES_PER_LINE), 2);
+        return text.indent(spaces);
+    }
+
+    public static String stripIndent(String text) {
+        Meter.current().reserve((double) text.lines().count(), BYTES_PER_LINE);
+        return text.stripIndent();
+    }
+
+    public static String join(CharSequence delimiter, CharSequence[] parts) {
+        return join(delimiter, Arrays.asList(parts));
     }
 
     public static String replaceFirst(String text, String expression, String replacement) {
-        return matcher(Pattern.compile(expression), text).replaceFirst(replacement);
+        return matcher(compile(expression), text).replaceFirst(replacement);
     }
 
     public static String join(CharSequence delimiter, Iterable<? extends CharSequence> parts) {
         StringJoiner joined = new StringJoiner(delimiter);
-        double length = 0;
         for (CharSequence part : parts) {
-            String text = String.valueOf(part);
-            length += text.length() + delimiter.length();
-            Meter.current().reserve(length, Character.BYTES);
-            joined.add(text);
+            addPart(joined, part);
         }
         return joined.toString();
+    }
+
+    /** A joiner allocates nothing for its text until the end. */
+    static void addPart(StringJoiner joined, CharSequence part) {
+        Meter meter = Meter.current();
+        meter.step();
+        meter.reserve(joined.add(part).length(), Character.BYTES);
     }
 
     public static String replace(String text, CharSequence target, CharSequence replacement) {
         String sought = target.toString();
         String substitute = replacement.toString();
+        Forecast.search(text, sought);
         int found = sought.isEmpty() ? text.length() + 1 : 0;
         for (int at = text.indexOf(sought);
                 at >= 0 && !sought.isEmpty();

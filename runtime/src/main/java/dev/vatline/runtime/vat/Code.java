@@ -29,6 +29,9 @@ public interface Code {
     /** Throws if the turn has used more than it may, even if the program caught that error. */
     default void checkBudget() {}
 
+    /** Tells the budget of an error that ended the program's method, in case it means that something ran out. */
+    default void noteThrown(Throwable error) {}
+
     /** The classes of a loader, which are trusted. */
     static Code of(ClassLoader loader) {
         Map<String, Class<?>> found = new ConcurrentHashMap<>();

@@ -198,6 +198,7 @@ public final class TurnRunner {
     private Outcome.Failure describe(Throwable error) {
         Outcome.Failure failure;
         try {
+            code.noteThrown(error);
             code.checkBudget();
             failure = Outcomes.threw(error, scope.origin() + line(error));
         } catch (Throwable worse) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The refused programs here are only compiled and inspected. None of them runs. */
 class IsolationTest {
     /** The body is on line 4, and the other members are on line 6. */
-    private static byte[] program(String body, String members) {
+    static byte[] program(String body, String members) {
         return Jars.compile("""
                 interface Job extends Remote { Promise<Object> run() throws Exception; Promise<Integer> count(); }
                 class App extends Durable<Void> implements Job { int count; public Promise<Integer> count() { return Promise.of(count); }
@@ -30,7 +30,7 @@ class IsolationTest {
                 """.formatted(body, Objects.requireNonNullElse(members, "")));
     }
 
-    private static Bench bench(byte[] jar) {
+    static Bench bench(byte[] jar) {
         LoadedProgram program = LoadedProgram.load(jar);
         return new Bench(delivery -> new TurnRunner(new TurnScope(delivery), program).run(_ -> null));
     }
@@ -61,7 +61,8 @@ class IsolationTest {
             new ArrayList<String>() {};                                    | extending java.util.ArrayList
             dev.vatline.api.spi.CurrentTurn.get();                         | CurrentTurn.get
             dev.vatline.runtime.program.Meter.current().leave(0);          | Meter.current
-            BiFunction<String, Integer, String> f = String::repeat;        | use a lambda
+            new MathContext("precision=999999999 roundingMode=UP");        | cannot be metered
+            Base64.getMimeEncoder(4, new byte[9999]);                      | cannot be metered
             """)
     void forbiddenCallsAreRefusedWithTheirClassAndLine(String body, String reason) {
         assertThatThrownBy(() -> LoadedProgram.load(program(body, "")))

@@ -1,0 +1,93 @@
+package dev.vatline.runtime.program;
+
+import java.lang.classfile.*;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.constant.*;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Turns each reference to a JDK method, such as {@code text::append}, into the lambda that means the same. The JDK
+ * could otherwise call it any number of times without running any code that {@link Metering} has seen.
+ */
+final class MethodReferences implements ClassTransform {
+    private static final ClassDesc FACTORY = ClassDesc.of("java.lang.invoke.LambdaMetafactory");
+
+    /** Among the factory's arguments. */
+    private static final int TARGET_INDEX = 1;
+
+    private record Bridge(String name, MethodTypeDesc type, DirectMethodHandleDesc target) {}
+
+    private final ClassModel model;
+    private final List<Bridge> bridges = new ArrayList<>();
+
+    private MethodReferences(ClassModel model) {
+        this.model = model;
+    }
+
+    static ClassModel expand(ClassModel model, ClassFile files) {
+        return files.parse(files.transformClass(model, new MethodReferences(model)));
+    }
+
+    @Override
+    public void accept(ClassBuilder out, ClassElement element) {
+        if (element instanceof MethodModel method) {
+            out.transformMethod(method, MethodTransform.transformingCode(this::redirect));
+        } else {
+            out.with(element);
+        }
+    }
+
+    @Override
+    public void atEnd(ClassBuilder out) {
+        int flags = ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC;
+        bridges.forEach(bridge -> out.withMethodBody(bridge.name(), bridge.type(), flags, code -> write(bridge, code)));
+    }
+
+    private void redirect(CodeBuilder out, CodeElement element) {
+        if (!(element instanceof InvokeDynamicInstruction site
+                && site.bootstrapMethod().owner().equals(FACTORY)
+                && site.bootstrapArgs().get(TARGET_INDEX) instanceof DirectMethodHandleDesc target
+                && target.owner().packageName().startsWith("java."))) {
+            out.with(element);
+            return;
+        }
+        // What is captured must have exactly the type of its parameter, and a receiver can be of a subclass.
+        MethodTypeDesc type = target.invocationType();
+        for (int i = 0; i < site.typeSymbol().parameterCount(); i++) {
+            type = type.changeParameterType(i, site.typeSymbol().parameterType(i));
+        }
+        Bridge bridge = new Bridge("reference-" + bridges.size(), type, target);
+        bridges.add(bridge);
+        ConstantDesc[] arguments = site.bootstrapArgs().toArray(ConstantDesc[]::new);
+        arguments[TARGET_INDEX] = MethodHandleDesc.ofMethod(
+                (model.flags().flagsMask() & ClassFile.ACC_INTERFACE) == 0
+                        ? DirectMethodHandleDesc.Kind.STATIC
+                        : DirectMethodHandleDesc.Kind.INTERFACE_STATIC,
+                model.thisClass().asSymbol(),
+                bridge.name(),
+                type);
+        out.invokedynamic(DynamicCallSiteDesc.of(
+                site.bootstrapMethod(), site.name().stringValue(), site.typeSymbol(), arguments));
+    }
+
+    private static void write(Bridge bridge, CodeBuilder out) {
+        DirectMethodHandleDesc target = bridge.target();
+        if (target.kind() == DirectMethodHandleDesc.Kind.CONSTRUCTOR) {
+            out.new_(target.owner()).dup();
+        }
+        for (int i = 0; i < bridge.type().parameterCount(); i++) {
+            out.loadLocal(TypeKind.from(bridge.type().parameterType(i)), out.parameterSlot(i));
+        }
+        Opcode opcode = switch (target.kind()) {
+            case STATIC, INTERFACE_STATIC -> Opcode.INVOKESTATIC;
+            case VIRTUAL -> Opcode.INVOKEVIRTUAL;
+            case INTERFACE_VIRTUAL -> Opcode.INVOKEINTERFACE;
+            case CONSTRUCTOR -> Opcode.INVOKESPECIAL;
+            default -> throw new IllegalArgumentException("a method reference cannot be made from " + target);
+        };
+        MethodTypeDesc called = MethodTypeDesc.ofDescriptor(target.lookupDescriptor());
+        out.invoke(opcode, target.owner(), target.methodName(), called, target.isOwnerInterface())
+                .return_(TypeKind.from(bridge.type().returnType()));
+    }
+}
