@@ -29,7 +29,7 @@ final class OrderTrial implements Holder {
 
     static Supplier<Evidence> run(Stage stage, Random random) {
         Plans plans = new Plans(random);
-        List<Move> plan = plans.draw(0);
+        List<Move> plan = plans.draw();
         OrderTrial trial = new OrderTrial(stage);
         Target target;
         Target start;

@@ -36,7 +36,8 @@ final class Stage {
     Stage(ClientOptions options, Verdict verdict) {
         this.options = options;
         this.verdict = verdict;
-        client = Client.connect(options);
+        // Its promises then live at one end of the slow path.
+        client = Client.connect(options.onKernel(0));
         cast = IntStream.range(0, Cluster.KERNELS)
                 .mapToObj(kernel -> create(newName(), Actor.class, Blueprint.of(Player.class), kernel))
                 .toList();
