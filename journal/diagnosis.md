@@ -21,7 +21,7 @@ With 500,000 promises in one vat, calls to that vat went from a median of 2 to 4
 a scan, and the worst took 126 ms, on a machine that was busy with other work.
 
 Holders of a name are found by leaping from one c-list to the next, since the name is the minor key. That is why `why`
-went only from 1.3 s to 2.3 s between 5,000 and 500,000 promises, while `promises` went from 1.0 s to 7.7 s.
+went only from 1.3 s to 1.9 s between 5,000 and 3,000,000 promises, while `promises` went from 1.0 s to 41 s.
 
 ## Breaking
 
@@ -43,3 +43,5 @@ operator's work in 58 steps, and requires that all holders agree and that both s
   those calls. A seam holds only when a call is still on its way to the old home. The tool was right, and the test was wrong.
 - **Asking 24 kernels at once was too few.** At 600 simulated nodes `why` took 37 s, as it asks every kernel several times. With
   128 it takes 12 s.
+- **No fixed order of spaces suits a search.** Queues were put last, since they can hold gigabytes. Then `why` took 34 s at
+  3,000,000 promises, reading every place before a queue of one call. Taking the spaces in turn made it 1.9 s.
