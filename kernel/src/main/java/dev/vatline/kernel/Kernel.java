@@ -58,6 +58,9 @@ public interface Kernel {
     /** Writes every change to the rows, and returns the packets that may leave once those have committed. */
     List<Output> seal();
 
+    /** Replaces the observer, which is at first {@link Observer#NONE}. */
+    void observe(Observer observer);
+
     Census census();
 
     /** The connections that have the most under way, largest first. */

@@ -149,6 +149,11 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public void observe(Observer observer) {
+        hosting.observe(observer);
+    }
+
+    @Override
     public Census census() {
         CLists.Sizes entries = protocol.clists.sizes();
         long sessions = store.size(Space.SESSIONS);

@@ -6,19 +6,22 @@ import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminReply.KernelFailures;
 import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.Reading;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Keeper;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.telemetry.Span;
+import dev.vatline.node.telemetry.Tracer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Does this node's part of an operator's request. It is called on the first loop, and may reply on any. */
 final class Clerk {
+    private static final int SAMPLED_REQUESTS = 10;
     private static final AdminReply NOT_HERE = new AdminReply.Unavailable("this node does not lead");
 
     private final Node node;
@@ -29,11 +32,7 @@ final class Clerk {
 
     void answer(AdminRequest request, Consumer<AdminReply> reply) {
         switch (request) {
-            case AdminRequest.Status _ ->
-                node.<NodeReport>onEachShard(
-                        (shard, done) -> done.accept(shard.report()),
-                        parts -> reply.accept(new AdminReply.Report(
-                                parts.stream().reduce(NodeReport::plus).orElseThrow())));
+            case AdminRequest.Status _ -> node.report(report -> reply.accept(new AdminReply.Report(report)));
             case AdminRequest.ListFailures _ -> listFailures(reply);
             case AdminRequest.Retry(int kernel, long failure) ->
                 change(kernel, k -> k.retry(failure), "there is no such failure, or it cannot be retried", reply);
@@ -47,8 +46,24 @@ final class Clerk {
             case AdminRequest.Amend(Amendment amendment) -> amend(amendment, reply);
             case AdminRequest.Copy copy -> copy(copy, reply);
             case AdminRequest.ReadCharter _ -> readCharter(reply);
+            case AdminRequest.ListTraces _ ->
+                spans(request, tracer -> tracer.requests(AdminReply.Spans.MAX_REQUESTS), reply);
+            case AdminRequest.ReadTrace read ->
+                spans(request, tracer -> tracer.spansOf(read.trace(), AdminReply.Spans.MAX_OF_TRACE), reply);
+            case AdminRequest.Sample _ -> {
+                node.shards.forEach(shard -> shard.loop.execute(() -> shard.tracer.sampleNext(SAMPLED_REQUESTS)));
+                reply.accept(new AdminReply.Done());
+            }
+            case AdminRequest.Sound sound -> node.desk.sound(sound.to(), reply);
+            case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
             case AdminRequest.ListTokens _ -> reply.accept(NOT_HERE);
         }
+    }
+
+    private void spans(AdminRequest request, Function<Tracer, List<Span>> find, Consumer<AdminReply> reply) {
+        node.<AdminReply>onEachShard(
+                (shard, done) -> done.accept(new AdminReply.Spans(find.apply(shard.tracer))),
+                parts -> reply.accept(AdminReply.Spans.merge(request, parts)));
     }
 
     private void listFailures(Consumer<AdminReply> reply) {

@@ -15,6 +15,7 @@ import dev.vatline.node.charter.Keeper;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.FromNode;
@@ -197,7 +198,13 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                         granted, shard.loop, node.self, tuning.checkInMillis(), tuning.deadAfterMillis(), node.steward);
             } else {
                 Kernel kernel = node.opener.open(group, granted.rows(), node.tuning.kernel());
-                driver = new KernelDriver(group, kernel, granted, shard.loop, this);
+                driver = new KernelDriver(
+                        group,
+                        kernel,
+                        granted,
+                        shard.loop,
+                        this,
+                        new Recorder(self, group, shard.loop, shard.meters, shard.tracer));
             }
         } catch (RuntimeException | AssertionError e) {
             failed(e);

@@ -2,7 +2,10 @@ package dev.vatline.node;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Desk;
+import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
@@ -10,6 +13,7 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Greeter;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.telemetry.Span;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Connection;
@@ -114,6 +118,28 @@ public final class Node implements Acceptor {
     /** As {@link #token}, but asks the cluster about a secret that is not known here. It answers on the first loop. */
     public void checkToken(String secret, TokenCheck.Asker asker) {
         shards.getFirst().loop.execute(() -> TokenCheck.start(this, secret, asker));
+    }
+
+    /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */
+    public void report(Consumer<NodeReport> then) {
+        this.<NodeReport>onEachShard(
+                (shard, done) -> done.accept(shard.report()),
+                parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
+    }
+
+    /** Puts a request to the cluster for an operator whose token has been checked. Any thread may ask. */
+    public void administer(AdminRequest request, Consumer<AdminReply> reply) {
+        shards.getFirst().loop.execute(() -> desk.handle(request, reply));
+    }
+
+    /**
+     * Sets up tracing.
+     *
+     * @param oneIn of the requests that come with no context, or zero for none
+     * @param exporter gets each span on the loop that committed it, and must not block
+     */
+    public void trace(int oneIn, Consumer<Span> exporter) {
+        shards.forEach(shard -> shard.loop.execute(() -> shard.tracer.configure(oneIn, exporter)));
     }
 
     /** Runs a task on the first loop once this node has been drained and removed from its cluster. */

@@ -5,6 +5,7 @@ import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.inject.Injection;
@@ -15,12 +16,14 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ public final class NodeProcess implements AutoCloseable {
     private final Node node;
     private final Network.Port port;
     private final @Nullable WebPort web;
+    private final @Nullable Exporter exporter;
     private boolean isClosed;
 
     private NodeProcess(NodeConfig config, Tls tls, DataFolder folder) {
@@ -57,6 +61,8 @@ public final class NodeProcess implements AutoCloseable {
                 new SecureRandom().nextLong());
         ClassLoader programs = loaderOf(config.programs());
         node = Node.start(config.name(), founding, config.tuning(), machine, map -> opener(map, programs), _ -> {});
+        exporter = exporter(config);
+        node.trace(config.tracing().oneIn(), exporter == null ? _ -> {} : exporter::offer);
         try {
             port = network.listen(config.listen(), loops.getFirst(), node);
         } catch (RuntimeException e) {
@@ -64,7 +70,7 @@ public final class NodeProcess implements AutoCloseable {
             throw e;
         }
         try {
-            web = config.web() == null ? null : new WebPort(node, config, config.web(), loops.getFirst());
+            web = config.web() == null ? null : new WebPort(node, exporter, config, config.web(), loops.getFirst());
         } catch (RuntimeException e) {
             stopNode();
             throw e;
@@ -135,6 +141,23 @@ public final class NodeProcess implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         loops.forEach(NettyLoop::close);
+        if (exporter != null) {
+            exporter.close();
+        }
+    }
+
+    private static @Nullable Exporter exporter(NodeConfig config) {
+        URI collector = config.tracing().collector();
+        return collector == null
+                ? null
+                : Exporter.start(
+                        collector,
+                        config.tracing().authorization(),
+                        Map.of(
+                                "service.name", "vatline",
+                                "service.namespace", config.founding().map().cluster(),
+                                "service.instance.id", config.name(),
+                                "cloud.region", config.region()));
     }
 
     private static KernelOpener opener(Topology topology, ClassLoader programs) {

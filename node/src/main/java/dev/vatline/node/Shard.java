@@ -14,6 +14,8 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.node.peer.Routes;
 import dev.vatline.node.peer.Sender;
+import dev.vatline.node.telemetry.Meters;
+import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
@@ -41,6 +43,8 @@ final class Shard implements Channels.Events {
     final Channels channels;
     final Routes routes;
     final Hosts hosts;
+    final Meters meters;
+    final Tracer tracer;
     final Set<ClientPort> clients = new LinkedHashSet<>();
 
     private final Node node;
@@ -58,6 +62,8 @@ final class Shard implements Channels.Events {
         routes = new Routes(loop, self, channels, this::routeChanged);
         copies = new Copies(loop, self, channels, node.tuning.secondCopies());
         hosts = new Hosts(node, this, seeds);
+        meters = new Meters(loop);
+        tracer = new Tracer(loop, Long.reverse(node.machine.seed()) + number);
     }
 
     void start() {
@@ -138,7 +144,8 @@ final class Shard implements Channels.Events {
                 channels.connections(),
                 channels.packetsSent(),
                 hosts.all().stream().map(Host::report).toList(),
-                backlogs);
+                backlogs,
+                meters.read(tracer));
     }
 
     void handOver(Runnable then) {

@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Network;
@@ -35,18 +36,19 @@ public final class WebPort implements AutoCloseable {
     /**
      * The node that a server stands in front of.
      *
+     * @param exporter null unless a collector is configured
      * @param dialer reaches any node as a client does, and this one with no socket
      * @param tls gives null for plain HTTP
      */
     public record Site(
-            Node node, NodeConfig config, NodeConfig.Web web, Dialer dialer, Supplier<@Nullable SslContext> tls) {}
+            Node node, @Nullable Exporter exporter, NodeConfig config, NodeConfig.Web web, Dialer dialer, Supplier<@Nullable SslContext> tls) {}
 
     private final Site site;
     private final Network.Port port;
     private volatile @Nullable Server server;
 
-    WebPort(Node node, NodeConfig config, NodeConfig.Web web, NettyLoop loop) {
-        site = new Site(node, config, web, new WebDialer(node, config, loop), tls(config, web.identity()));
+    WebPort(Node node, @Nullable Exporter exporter, NodeConfig config, NodeConfig.Web web, NettyLoop loop) {
+        site = new Site(node, exporter, config, web, new WebDialer(node, config, loop), tls(config, web.identity()));
         port = NettyNetwork.listenForSockets(web.listen(), loop, this::accept);
         LOG.info("The web port is {}://{}", web.identity() == null ? "http" : "https", web.listen());
     }

@@ -33,4 +33,9 @@ public interface Loop {
 
     /** Since the epoch. It can jump either way. */
     long wallMillis();
+
+    /** The same clock, as finely as it can be read. */
+    default long wallMicros() {
+        return wallMillis() * 1_000;
+    }
 }

@@ -17,9 +17,11 @@ import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Trace;
 import dev.vatline.kernel.turn.Value;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a vat can do through its c-list: make promises, send calls, use resolvers, and answer the calls that it gets. */
 public final class Sending {
@@ -157,7 +159,7 @@ public final class Sending {
     }
 
     /** Answers the first message of a call, and sends the rest of its chain to what that returned. */
-    public void answer(long vat, Call call, Outcome outcome) {
+    public void answer(long vat, Call call, Outcome outcome, @Nullable Trace trace) {
         Steps rest = call.steps().rest();
         Packing.Known known = packing.follow(vat, outcome);
         if (rest == null && outcome instanceof Outcome.Failure failure) {
@@ -172,7 +174,7 @@ public final class Sending {
                     null,
                     Lineage.NONE,
                     carrier -> transit.move(rest, carrier),
-                    call.context());
+                    new Context(trace, call.context().grant(), call.context().charge()));
             relay.relay(draft, call.reply(), false);
         } else {
             transit.discard(rest);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.order.Protocol;
@@ -17,6 +18,8 @@ public final class Hosting {
     public final Clients clients;
     public final Examination.Reader facts;
     public final Breaking breaking;
+    private final Turns turns;
+    private final Requests requests;
 
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
         Vats vats = new Vats(store, agenda);
@@ -26,18 +29,23 @@ public final class Hosting {
         failures = new Failures(store, vats, continuations);
         Effects effects = new Effects(store, vats, heap, continuations, protocol);
         Pacing pacing = new Pacing(store, vats, alarms, protocol);
-        Turns turns = new Turns(store, programs, heap, effects, failures, pacing, protocol);
+        turns = new Turns(store, programs, heap, effects, failures, pacing, protocol);
         Events events = new Events(store, protocol.clists);
         OpenCalls openCalls = new OpenCalls(store, events, protocol);
         SessionRows rows = new SessionRows(store, settings, heap, continuations);
         Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows);
-        Requests requests = new Requests(
+        requests = new Requests(
                 store.kernel(), settings.caps(), vats, effects, sessions, events, openCalls, rows, protocol);
         clients = new Clients(store, protocol.connections, sessions, events, requests);
 
         facts = new VatFacts(store, settings, protocol.links, sessions, failures);
         breaking = new Breaking(vats, pacing, openCalls, protocol);
         scheduler = new Scheduler(store, vats, heap, continuations, pacing, turns, sessions, protocol);
+    }
+
+    public void observe(Observer observer) {
+        turns.observer = observer;
+        requests.observer = observer;
     }
 
     private void recordUnobserved(Outcome.Failure failure) {

@@ -74,7 +74,7 @@ final class OpenCalls {
         if (call.steps().rest() == null) {
             protocol.replies.credit(call.context().charge());
         }
-        protocol.sending.answer(session.id, call, outcome);
+        protocol.sending.answer(session.id, call, outcome, call.context().trace());
         protocol.clists.unmention(session.id, message(call).references());
         protocol.exports.release(call.target(), 1);
     }

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Debt;
@@ -15,6 +16,7 @@ import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Trace;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ final class Requests {
     private final OpenCalls openCalls;
     private final SessionRows rows;
     private final Protocol protocol;
+    Observer observer = Observer.NONE;
 
     Requests(
             int self,
@@ -64,17 +67,22 @@ final class Requests {
         if (session.eventBytes + vats.edit(session.id).answerBytes > caps.hardBytes()) {
             return Errors.connectionCut(source, "the results that it has not read", caps.hardBytes() + " bytes");
         }
+        return sends(request) ? protocol.connections.refusal(session.id, Charge.SESSION) : null;
+    }
+
+    private static boolean sends(FromClient.Request request) {
         for (Act act : request.acts()) {
             if (act instanceof Act.Send) {
-                return protocol.connections.refusal(session.id, Charge.SESSION);
+                return true;
             }
         }
-        return null;
+        return false;
     }
 
     /** Runs a request, and returns what the client owes for it. */
     Debt run(Session session, Principal principal, FromClient.Request request) {
-        Actor actor = Actor.ofRequest(session.id, request.trace(), principal.grant());
+        Trace trace = sends(request) ? observer.requested(vats.edit(session.id).name, request.trace()) : null;
+        Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
         Outcome.Failure breach = Rules.check(actor, new Rights(session), request.acts(), Outcome.Data.NOTHING);
         if (breach == null && once != null) {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.order.Actor;
@@ -32,6 +33,7 @@ final class Turns {
     private final CLists clists;
     private final Replies replies;
     private final Sending sending;
+    Observer observer = Observer.NONE;
 
     Turns(
             Store store,
@@ -60,7 +62,7 @@ final class Turns {
         Actor actor = Actor.ofTurn(
                 vat.id,
                 call.target(),
-                call.context().trace(),
+                observer.turnStarted(call.context().trace()),
                 isLast ? call.context().charge() : null);
         Turn turn = new View(vat, actor, message, false, grant).run();
 
@@ -71,14 +73,14 @@ final class Turns {
                 && replies.stillWanted(call.reply()).equals(Reply.NONE)) {
             failures.record(vat, toRetry(actor, message, true), failure);
         } else if (!effects.apply(actor, turn.acts(), turn.outcome(), isLast ? call.reply() : null)) {
-            sending.answer(vat.id, call, turn.outcome());
+            sending.answer(vat.id, call, turn.outcome(), actor.trace());
         }
         replies.credit(actor.takeCharge());
         pacing.charge(actor);
     }
 
     void resume(Vat vat, Continuation continuation) {
-        Actor actor = Actor.ofTurn(vat.id, continuation.object, continuation.trace, null);
+        Actor actor = Actor.ofTurn(vat.id, continuation.object, observer.turnStarted(continuation.trace), null);
         Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
         effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
         pacing.charge(actor);
@@ -111,7 +113,9 @@ final class Turns {
         Turn run() {
             Turn turn = programs.run(this);
             Outcome.Failure breach = Rules.check(actor, this, turn.acts(), turn.outcome());
-            return breach == null ? turn : Turn.failed(breach.asRan());
+            Turn checked = breach == null ? turn : Turn.failed(breach.asRan());
+            observer.turnEnded(this, checked.outcome());
+            return checked;
         }
 
         @Override

@@ -8,9 +8,12 @@ import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.telemetry.Span;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The answer to an {@link AdminRequest}. */
 public sealed interface AdminReply {
@@ -71,9 +74,32 @@ public sealed interface AdminReply {
 
     record Chartered(Charter charter) implements AdminReply {}
 
+    /** Spans, in the order of their starts. */
+    record Spans(List<Span> spans) implements AdminReply {
+        public static final int MAX_OF_TRACE = 1_000;
+        public static final int MAX_REQUESTS = 50;
+
+        /** The start of a trace, or the newest requests, out of what several loops or nodes have. */
+        public static Spans merge(AdminRequest request, List<? extends AdminReply> parts) {
+            List<Span> all = parts.stream()
+                    .flatMap(part -> part instanceof Spans(List<Span> some) ? some.stream() : Stream.empty())
+                    .sorted(Comparator.comparingLong(Span::startMicros))
+                    .toList();
+            return new Spans(
+                    request instanceof AdminRequest.ReadTrace
+                            ? all.subList(0, Math.min(all.size(), MAX_OF_TRACE))
+                            : all.subList(Math.max(0, all.size() - MAX_REQUESTS), all.size()));
+        }
+    }
+
+    /** The quickest of a few. */
+    record RoundTrip(long micros) implements AdminReply {}
+
     default byte[] encode() {
         Encoder out = new Encoder();
         switch (this) {
+            case Spans spans -> Records.write(spans, out.tag(64));
+            case RoundTrip(long micros) -> out.tag(65).number(micros);
             case Done _ -> out.tag(0);
             case Part part -> part.write(out.tag(48));
             case Chartered(Charter charter) -> out.tag(49).bytes(charter.encode());
@@ -107,6 +133,8 @@ public sealed interface AdminReply {
                 case 32 -> Records.read(Examined.class, in);
                 case 48 -> Part.read(in);
                 case 49 -> new Chartered(Charter.decode(in.bytes()));
+                case 64 -> Records.read(Spans.class, in);
+                case 65 -> new RoundTrip(in.number());
                 default -> throw Decoder.unknown("reply to an operator", tag);
             };
         });

@@ -5,6 +5,7 @@ import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.telemetry.TraceId;
 
 /** What an operator can ask of a cluster, through any of its nodes. */
 public sealed interface AdminRequest {
@@ -49,6 +50,21 @@ public sealed interface AdminRequest {
     /** Gets {@link AdminReply.Chartered}, with no older a charter than any that had committed when it was asked. */
     record ReadCharter() implements AdminRequest {}
 
+    /** The latest requests that were traced. Gets {@link AdminReply.Spans}. */
+    record ListTraces() implements AdminRequest {}
+
+    /** What the nodes still have of one trace. Gets {@link AdminReply.Spans}. */
+    record ReadTrace(TraceId trace) implements AdminRequest {}
+
+    /** Has every node trace its next few requests. */
+    record Sample() implements AdminRequest {}
+
+    /** Has one node time its round trip to another. Gets {@link AdminReply.RoundTrip}. */
+    record Sound(int from, int to) implements AdminRequest {}
+
+    /** Is answered at once, by the node that gets it. */
+    record Echo() implements AdminRequest {}
+
     default byte[] encode() {
         Encoder out = new Encoder();
         switch (this) {
@@ -58,6 +74,11 @@ public sealed interface AdminRequest {
             case Dismiss(int kernel, long failure) -> out.tag(3).number(kernel).number(failure);
             case OverrideGate(int group) -> out.tag(4).number(group);
             case Amend(Amendment amendment) -> amendment.write(out.tag(5));
+            case ListTraces _ -> out.tag(64);
+            case ReadTrace read -> Records.write(read, out.tag(65));
+            case Sample _ -> out.tag(66);
+            case Sound sound -> Records.write(sound, out.tag(67));
+            case Echo _ -> out.tag(68);
             case ListTokens _ -> out.tag(6);
             case Copy copy -> Records.write(copy, out.tag(48));
             case ReadCharter _ -> out.tag(49);
@@ -82,6 +103,11 @@ public sealed interface AdminRequest {
                 case 49 -> new ReadCharter();
                 case 32 -> Records.read(Examine.class, in);
                 case 33 -> Records.read(Break.class, in);
+                case 64 -> new ListTraces();
+                case 65 -> Records.read(ReadTrace.class, in);
+                case 66 -> new Sample();
+                case 67 -> Records.read(Sound.class, in);
+                case 68 -> new Echo();
                 default -> throw Decoder.unknown("operator's request", tag);
             };
         });

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Desk {
     private static final long PATIENCE_NANOS = 2_000_000_000L;
     private static final int MAX_REQUESTS = 64;
+    private static final int SOUNDINGS = 3;
 
     /** Asking a thousand nodes at once would be a storm of handshakes on the loop of a kernel. */
     private static final int MAX_QUESTIONS = 48;
@@ -79,9 +80,33 @@ public final class Desk {
             case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend _, AdminRequest.ReadCharter _ -> askGroup(request, Charter.KEEPERS, reply);
+            case AdminRequest.ListTraces _, AdminRequest.ReadTrace _ ->
+                ask(request, everyone(), answers -> AdminReply.Spans.merge(request, answers), reply);
+            case AdminRequest.Sample _ -> ask(request, everyone(), _ -> new AdminReply.Done(), reply);
+            case AdminRequest.Sound sound -> askNode(request, sound.from(), reply);
+            case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
             case AdminRequest.ListTokens _ ->
                 reply.accept(new AdminReply.Tokens(self.charter().tokens()));
         }
+    }
+
+    /** Times a few round trips to a node, one after another. The first may have to open the connection. */
+    public void sound(int node, Consumer<AdminReply> reply) {
+        sound(node, SOUNDINGS, Long.MAX_VALUE, reply);
+    }
+
+    private void sound(int node, int left, long bestNanos, Consumer<AdminReply> reply) {
+        long sentNanos = loop.steadyNanos();
+        askNode(new AdminRequest.Echo(), node, answer -> {
+            long nanos = Math.min(bestNanos, loop.steadyNanos() - sentNanos);
+            if (!(answer instanceof AdminReply.Done)) {
+                reply.accept(answer);
+            } else if (left > 1) {
+                sound(node, left - 1, nanos, reply);
+            } else {
+                reply.accept(new AdminReply.RoundTrip(nanos / 1_000));
+            }
+        });
     }
 
     public void answered(long id, AdminReply answer) {
@@ -108,6 +133,20 @@ public final class Desk {
                 .filter(node -> node.standing() != Standing.REMOVED)
                 .map(Member::id)
                 .toList();
+    }
+
+    private void askNode(AdminRequest request, int node, Consumer<AdminReply> reply) {
+        if (node >= self.map().nodes().size()) {
+            reply.accept(new AdminReply.Refused("there is no node " + node));
+            return;
+        }
+        ask(
+                request,
+                List.of(node),
+                answers -> answers.isEmpty()
+                        ? new AdminReply.Unavailable(self.nameOf(node) + " does not answer")
+                        : answers.getFirst(),
+                reply);
     }
 
     private void askGroup(AdminRequest request, int group, Consumer<AdminReply> reply) {

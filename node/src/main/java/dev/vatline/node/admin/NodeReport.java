@@ -3,6 +3,7 @@ package dev.vatline.node.admin;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.node.telemetry.Vitals;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,7 +21,8 @@ public record NodeReport(
         int connections,
         long packetsSent,
         List<ReplicaReport> replicas,
-        List<Backlog> backlogs) {
+        List<Backlog> backlogs,
+        Vitals vitals) {
     /** Adds the report of another of the same node's loops. */
     public NodeReport plus(NodeReport other) {
         return new NodeReport(
@@ -30,7 +32,8 @@ public record NodeReport(
                 connections + other.connections,
                 packetsSent + other.packetsSent,
                 Stream.concat(replicas.stream(), other.replicas.stream()).toList(),
-                Stream.concat(backlogs.stream(), other.backlogs.stream()).toList());
+                Stream.concat(backlogs.stream(), other.backlogs.stream()).toList(),
+                vitals.plus(other.vitals));
     }
 
     void write(Encoder out) {
@@ -39,6 +42,7 @@ public record NodeReport(
             to.text(backlog.source()).number(backlog.kernel() + 1L).number(backlog.undeliveredBytes());
             to.flag(backlog.isPaced()).flag(backlog.isCut());
         });
+        Records.write(vitals, out);
     }
 
     static NodeReport read(Decoder in) {
@@ -49,6 +53,7 @@ public record NodeReport(
                 in.count(),
                 in.number(),
                 in.list(ReplicaReport::read),
-                in.list(from -> new Backlog(from.text(), from.count() - 1, from.number(), from.flag(), from.flag())));
+                in.list(from -> new Backlog(from.text(), from.count() - 1, from.number(), from.flag(), from.flag())),
+                Records.read(Vitals.class, in));
     }
 }

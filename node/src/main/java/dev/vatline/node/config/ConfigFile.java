@@ -14,6 +14,8 @@ import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -50,6 +52,7 @@ public final class ConfigFile {
                 "conditions",
                 "tls",
                 "web",
+                "tracing",
                 "cluster",
                 "limits",
                 "tuning");
@@ -79,6 +82,7 @@ public final class ConfigFile {
                 new NodeConfig.TlsFiles(
                         tls.readableFile("authority"), tls.readableFile("certificate"), tls.readableFile("key")),
                 top.has("web") ? web(top, tls, listen) : null,
+                tracing(top),
                 founding,
                 tuning(top));
     }
@@ -122,6 +126,35 @@ public final class ConfigFile {
                 isSecure ? new NodeConfig.Identity(files.readableFile("certificate"), files.readableFile("key")) : null,
                 web.number("threads", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), 1, MAX_THREADS),
                 web.number("max_connections", 10_000, 1, Integer.MAX_VALUE));
+    }
+
+    private static NodeConfig.Tracing tracing(Section top) {
+        Section tracing = top.section("tracing", "one_in", "collector", "authorization");
+        String authorization = tracing.has("authorization") ? tracing.text("authorization") : null;
+        if (authorization != null && !authorization.matches("[ -~]+")) {
+            throw tracing.mistake("authorization", "must be one line of ASCII, such as \"Bearer TOKEN\"");
+        }
+        return new NodeConfig.Tracing(
+                tracing.number("one_in", 0, 0, Integer.MAX_VALUE),
+                tracing.has("collector") ? collector(tracing) : null,
+                authorization);
+    }
+
+    private static URI collector(Section tracing) {
+        String expected = "must be a URL such as http://localhost:4318, with no user or password in it";
+        URI url;
+        try {
+            url = new URI(tracing.text("collector"));
+        } catch (URISyntaxException e) {
+            throw tracing.mistake("collector", expected);
+        }
+        if (url.getHost() == null
+                || url.getUserInfo() != null
+                || url.getPort() > 65_535
+                || !String.valueOf(url.getScheme()).matches("(?i)https?")) {
+            throw tracing.mistake("collector", expected);
+        }
+        return url.getPath().length() > 1 ? url : url.resolve("/v1/traces");
     }
 
     private static Charter founding(Section top) {

@@ -3,6 +3,7 @@ package dev.vatline.node.config;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.Address;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ public record NodeConfig(
         @Nullable Path conditions,
         TlsFiles tls,
         @Nullable Web web,
+        Tracing tracing,
         Charter founding,
         Tuning tuning) {
     /** The cluster authority's certificate, and this node's own certificate and key. */
@@ -36,6 +38,16 @@ public record NodeConfig(
      * @param identity what it shows to browsers, or null for plain HTTP
      */
     public record Web(Address listen, @Nullable Identity identity, int threads, int maxConnections) {}
+
+    /**
+     * What is traced, and where the spans go.
+     *
+     * @param oneIn of the requests that come with no context, or zero for none
+     * @param collector the whole URL for OTLP/HTTP traces, or null to export nothing
+     * @param authorization the header of that name
+     */
+    public record Tracing(
+            int oneIn, @Nullable URI collector, @Nullable String authorization) {}
 
     /** A PEM certificate, with its chain, and its PKCS #8 key. */
     public record Identity(Path certificate, Path key) {}

@@ -7,6 +7,7 @@ import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.store.View;
+import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ public final class KernelDriver {
     private final Leadership leadership;
     private final Loop loop;
     private final Outlet outlet;
+    private final Recorder recorder;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final Set<Client> heldBack = new LinkedHashSet<>();
     private final Runnable step = this::step;
@@ -88,12 +90,14 @@ public final class KernelDriver {
     private Loop.@Nullable Timer alarm;
     private long alarmNanos;
 
-    public KernelDriver(int id, Kernel kernel, Leadership leadership, Loop loop, Outlet outlet) {
+    public KernelDriver(int id, Kernel kernel, Leadership leadership, Loop loop, Outlet outlet, Recorder recorder) {
         this.id = id;
         this.kernel = kernel;
         this.leadership = leadership;
         this.loop = loop;
         this.outlet = outlet;
+        this.recorder = recorder;
+        kernel.observe(recorder);
         queueStep();
     }
 
@@ -310,11 +314,16 @@ public final class KernelDriver {
         unsealedBytes = 0;
         sealedNanos = loop.steadyNanos();
         committing++;
+        Runnable record = recorder.seal();
+        Runnable committed = () -> {
+            record.run();
+            release(outputs, then);
+        };
         if (mustConfirm) {
             mustConfirm = false;
-            leadership.confirm(() -> release(outputs, then));
+            leadership.confirm(committed);
         } else {
-            leadership.commit(() -> release(outputs, then));
+            leadership.commit(committed);
         }
         if (!heldBack.isEmpty()) {
             List<Client> resumed = List.copyOf(heldBack);

@@ -61,7 +61,7 @@ public final class Outcomes {
         return new Failure(certainty, failure.type(), failure.message(), failure.origin());
     }
 
-    static String shorten(String text, int chars) {
+    public static String shorten(String text, int chars) {
         return text.length() <= chars ? text : text.substring(0, chars) + "...";
     }
 }

@@ -35,6 +35,18 @@ public final class Values {
         });
     }
 
+    /** The method that a message names, or "?" if it is malformed. Its arguments are not read. */
+    public static String methodOf(Value message) {
+        try {
+            return ValueReader.read(message, null, in -> {
+                in.startList();
+                return in.nextText();
+            });
+        } catch (ValueException malformed) {
+            return "?";
+        }
+    }
+
     /** Someone else's text, short enough for an error message. */
     public static String quote(String text) {
         return '"' + Outcomes.shorten(text, QUOTED_CHARS) + '"';

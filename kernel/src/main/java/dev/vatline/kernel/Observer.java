@@ -1,0 +1,27 @@
+package dev.vatline.kernel;
+
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Trace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hears of a kernel's work as it is done, and so before it has committed. The kernel has no clock or randomness, so
+ * this is what times a span and names it.
+ */
+public interface Observer {
+    /** Records nothing, and passes each context on as it came. */
+    Observer NONE = new Observer() {};
+
+    /** A client's request that sends something is about to run. Returns the context for its calls. */
+    default @Nullable Trace requested(String session, @Nullable Trace trace) {
+        return trace;
+    }
+
+    /** Returns the context for the turn's calls, its continuations and the rest of its chain. */
+    default @Nullable Trace turnStarted(@Nullable Trace trace) {
+        return trace;
+    }
+
+    default void turnEnded(Delivery delivery, Outcome outcome) {}
+}

@@ -1,0 +1,50 @@
+package dev.vatline.node.telemetry;
+
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.platform.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a kernel has done between two seals. */
+final class Batch {
+    /** A span that lacks only its end. */
+    static final class Draft {
+        final Trace parent;
+        final long id;
+        final long startMicros;
+        final long startNanos;
+        Span.Kind kind = Span.Kind.REQUEST;
+        String vat = "";
+        String method = "request";
+        String failure = "";
+        long ranMicros;
+
+        Draft(Trace parent, long id, Loop loop) {
+            this.parent = parent;
+            this.id = id;
+            startMicros = loop.wallMicros();
+            startNanos = loop.steadyNanos();
+        }
+
+        Span end(int node, int kernel, long nowNanos) {
+            return new Span(
+                    new TraceId(parent.traceHigh(), parent.traceLow()),
+                    id,
+                    parent.parentSpan(),
+                    kind,
+                    node,
+                    kernel,
+                    vat,
+                    method,
+                    failure,
+                    startMicros,
+                    ranMicros,
+                    (nowNanos - startNanos) / 1_000);
+        }
+    }
+
+    final List<Draft> drafts = new ArrayList<>();
+    int turns;
+    int failedTurns;
+    int requests;
+}

@@ -1,0 +1,141 @@
+package dev.vatline.node.telemetry;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Posts spans to an OTLP/HTTP collector from a thread of its own. A slow or dead collector costs only spans. */
+public final class Exporter implements AutoCloseable {
+    static final int QUEUED_SPANS = 8_192;
+    static final int BATCH_SPANS = 1_024;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Exporter.class);
+    private static final Duration GATHER = Duration.ofMillis(200);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final Duration LAST_CHANCE = Duration.ofSeconds(1);
+    private static final int ATTEMPTS = 5;
+    private static final Set<Integer> RETRIED_STATUSES = Set.of(429, 502, 503, 504);
+
+    private final URI collector;
+    private final @Nullable String authorization;
+    private final Map<String, String> resource;
+    private final BlockingQueue<Span> queue = new LinkedBlockingQueue<>(QUEUED_SPANS);
+    private final LongAdder exported = new LongAdder();
+    private final LongAdder dropped = new LongAdder();
+    private final LongAdder offered = new LongAdder();
+    private final Thread thread =
+            Thread.ofPlatform().daemon().name("vatline-spans").unstarted(this::run);
+    private boolean isFailing;
+
+    private Exporter(URI collector, @Nullable String authorization, Map<String, String> resource) {
+        this.collector = collector;
+        this.authorization = authorization;
+        this.resource = resource;
+    }
+
+    /** @param resource the attributes that say which node this is */
+    public static Exporter start(URI collector, @Nullable String authorization, Map<String, String> resource) {
+        Exporter exporter = new Exporter(collector, authorization, resource);
+        exporter.thread.start();
+        return exporter;
+    }
+
+    /** Never waits. Any thread may call it. */
+    public void offer(Span span) {
+        offered.increment();
+        if (!queue.offer(span)) {
+            dropped.increment();
+        }
+    }
+
+    public long exported() {
+        return exported.sum();
+    }
+
+    public long dropped() {
+        return dropped.sum();
+    }
+
+    /** Gives what is queued a moment to leave. */
+    @Override
+    public void close() {
+        long deadlineNanos = System.nanoTime() + LAST_CHANCE.toNanos();
+        while (exported() + dropped() < offered.sum() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        thread.interrupt();
+    }
+
+    private void run() {
+        try {
+            // The HTTP client is slow to load, so it waits for the first span.
+            List<Span> batch = nextBatch();
+            try (HttpClient http =
+                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+                while (true) {
+                    (post(http, batch) ? exported : dropped).add(batch.size());
+                    batch = nextBatch();
+                }
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private List<Span> nextBatch() throws InterruptedException {
+        List<Span> batch = new ArrayList<>(List.of(queue.take()));
+        if (queue.size() < BATCH_SPANS) {
+            Thread.sleep(GATHER);
+        }
+        queue.drainTo(batch, BATCH_SPANS - 1);
+        return batch;
+    }
+
+    private boolean post(HttpClient http, List<Span> batch) throws InterruptedException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(collector)
+                .timeout(PATIENCE)
+                .header("Content-Type", "application/x-protobuf")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(Otlp.encode(resource, batch)));
+        if (authorization != null) {
+            request.header("Authorization", authorization);
+        }
+        for (int attempt = 1; attempt <= ATTEMPTS; attempt++) {
+            try {
+                int status = http.send(request.build(), HttpResponse.BodyHandlers.discarding())
+                        .statusCode();
+                note(status / 100 == 2 ? null : "it answered " + status);
+                if (!RETRIED_STATUSES.contains(status)) {
+                    return status / 100 == 2;
+                }
+            } catch (IOException e) {
+                note(e.toString());
+            }
+            Thread.sleep(GATHER.multipliedBy(1L << attempt));
+        }
+        return false;
+    }
+
+    /** Logs once when the collector fails, and once when it is back. */
+    private void note(@Nullable String problem) {
+        if (problem != null && !isFailing) {
+            LOG.warn("Cannot export spans to {}: {}", collector, problem);
+        } else if (problem == null && isFailing) {
+            LOG.info("Exporting spans to {} again", collector);
+        }
+        isFailing = problem != null;
+    }
+}

@@ -1,0 +1,101 @@
+package dev.vatline.node.telemetry;
+
+import dev.vatline.kernel.Observer;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.platform.Loop;
+import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.runtime.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and times one kernel's work. Like everything else, none of it is seen until its batch has committed. */
+public final class Recorder implements Observer {
+    /** A trace ends here, or a timer that sets itself again would be traced for ever. */
+    public static final int MAX_DEPTH = 1_000;
+
+    private static final int NAME_CHARS = 100;
+
+    private final int node;
+    private final int kernel;
+    private final Loop loop;
+    private final Meters meters;
+    private final Tracer tracer;
+    private Batch batch = new Batch();
+    private Batch.@Nullable Draft running;
+
+    public Recorder(int node, int kernel, Loop loop, Meters meters, Tracer tracer) {
+        this.node = node;
+        this.kernel = kernel;
+        this.loop = loop;
+        this.meters = meters;
+        this.tracer = tracer;
+    }
+
+    @Override
+    public @Nullable Trace requested(String session, @Nullable Trace given) {
+        batch.requests++;
+        Trace trace = given == null ? tracer.sample() : given;
+        Batch.Draft draft = trace == null ? null : open(trace);
+        if (draft == null) {
+            // Nobody knows of a trace that was started here, so it can be dropped.
+            return given;
+        }
+        draft.vat = shorten(session);
+        return draft.parent.under(draft.id);
+    }
+
+    @Override
+    public @Nullable Trace turnStarted(@Nullable Trace trace) {
+        if (trace == null || trace.depth() >= MAX_DEPTH) {
+            return null;
+        }
+        running = open(trace);
+        return trace.under(running == null ? trace.parentSpan() : running.id);
+    }
+
+    @Override
+    public void turnEnded(Delivery delivery, Outcome outcome) {
+        batch.turns++;
+        if (outcome instanceof Outcome.Failure) {
+            batch.failedTurns++;
+        }
+        Batch.Draft draft = running;
+        if (draft != null) {
+            running = null;
+            draft.ranMicros = (loop.steadyNanos() - draft.startNanos) / 1_000;
+            draft.kind = delivery.isContinuation() ? Span.Kind.CONTINUATION : Span.Kind.CALL;
+            draft.vat = Names.isHost(delivery.object()) ? "(directory)" : shorten(delivery.vatName());
+            draft.method = shorten(Values.methodOf(delivery.message()));
+            draft.failure = outcome instanceof Outcome.Failure failure ? shorten(failure.type()) : "";
+        }
+    }
+
+    /** Ends the batch, and returns what must run when it has committed. */
+    public Runnable seal() {
+        Batch sealed = batch;
+        batch = new Batch();
+        long sealedNanos = loop.steadyNanos();
+        return () -> {
+            long nowNanos = loop.steadyNanos();
+            meters.committed(sealed, (nowNanos - sealedNanos) / 1_000);
+            for (Batch.Draft draft : sealed.drafts) {
+                tracer.add(draft.end(node, kernel, nowNanos));
+            }
+        };
+    }
+
+    private Batch.@Nullable Draft open(Trace trace) {
+        if (!trace.isSampled() || !tracer.admit()) {
+            return null;
+        }
+        Batch.Draft draft = new Batch.Draft(trace, tracer.freshId(), loop);
+        batch.drafts.add(draft);
+        return draft;
+    }
+
+    private static String shorten(String name) {
+        return Outcomes.shorten(name, NAME_CHARS);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.vatline.node.telemetry;
+
+/**
+ * A sampled turn, or a client's request, that has committed.
+ *
+ * @param parent zero if the trace starts here
+ * @param vat for a request, its session
+ * @param failure the type of the turn's failure, or empty
+ * @param startMicros since the epoch, by its node's clock
+ * @param ranMicros how long the program ran
+ * @param committedMicros from the start until the commit, when what it sent could leave
+ */
+public record Span(
+        TraceId trace,
+        long id,
+        long parent,
+        Kind kind,
+        int node,
+        int kernel,
+        String vat,
+        String method,
+        String failure,
+        long startMicros,
+        long ranMicros,
+        long committedMicros) {
+    public enum Kind {
+        REQUEST,
+        CALL,
+        CONTINUATION
+    }
+}

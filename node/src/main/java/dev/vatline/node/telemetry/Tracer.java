@@ -1,0 +1,109 @@
+package dev.vatline.node.telemetry;
+
+import dev.vatline.kernel.turn.Trace;
+import dev.vatline.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what one loop traces, and keeps its latest spans for the console. */
+public final class Tracer {
+    public static final int SPANS_PER_SECOND = 2_000;
+    private static final int KEPT_SPANS = 8_192;
+
+    private final Loop loop;
+    private final SplittableRandom random;
+    private final Deque<Span> latest = new ArrayDeque<>();
+    private Consumer<Span> exporter = _ -> {};
+    private int oneIn;
+    private int wanted;
+    private long wantedUntilMillis;
+    private long second;
+    private int admitted;
+    private long recorded;
+    private long skipped;
+
+    public Tracer(Loop loop, long seed) {
+        this.loop = loop;
+        random = new SplittableRandom(seed);
+    }
+
+    /** @param oneIn of the requests that come with no context, or zero for none */
+    public void configure(int oneIn, Consumer<Span> exporter) {
+        this.oneIn = oneIn;
+        this.exporter = exporter;
+    }
+
+    /** Traces the next few requests that come with no context, if they come within a minute. */
+    public void sampleNext(int requests) {
+        wanted = requests;
+        wantedUntilMillis = loop.steadyMillis() + 60_000;
+    }
+
+    /** The first spans of a trace that are still kept. */
+    public List<Span> spansOf(TraceId trace, int limit) {
+        return latest.stream()
+                .filter(span -> span.trace().equals(trace))
+                .limit(limit)
+                .toList();
+    }
+
+    /** Newest first. */
+    public List<Span> requests(int limit) {
+        return latest.reversed().stream()
+                .filter(span -> span.kind() == Span.Kind.REQUEST)
+                .limit(limit)
+                .toList();
+    }
+
+    /** A new trace, if a request that came with none is to have one. */
+    @Nullable
+    Trace sample() {
+        if (wanted > 0 && loop.steadyMillis() < wantedUntilMillis) {
+            wanted--;
+        } else if (oneIn == 0 || random.nextInt(oneIn) != 0) {
+            return null;
+        }
+        return new Trace(random.nextLong(), freshId(), 0, Trace.SAMPLED);
+    }
+
+    /** Any client can mark its calls as sampled, so this bounds what they cost. */
+    boolean admit() {
+        long now = Math.floorDiv(loop.steadyMillis(), 1_000);
+        if (now != second) {
+            second = now;
+            admitted = 0;
+        }
+        if (admitted == SPANS_PER_SECOND) {
+            skipped++;
+            return false;
+        }
+        admitted++;
+        return true;
+    }
+
+    /** Never zero, which means none. */
+    long freshId() {
+        return random.nextLong() | 1;
+    }
+
+    void add(Span span) {
+        if (latest.size() == KEPT_SPANS) {
+            latest.removeFirst();
+        }
+        latest.addLast(span);
+        recorded++;
+        exporter.accept(span);
+    }
+
+    long recorded() {
+        return recorded;
+    }
+
+    long skipped() {
+        return skipped;
+    }
+}
