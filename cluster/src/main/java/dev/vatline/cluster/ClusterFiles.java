@@ -110,7 +110,7 @@ record ClusterFiles(Path folder) {
             if (!Files.exists(web)) {
                 Files.writeString(web, spare.next() + "\n");
             }
-            Files.writeString(config(node.name()), own(plan, node.name()) + founding);
+            Files.writeString(config(node.name()), own(plan, node.name()) + plan.settings() + "\n" + founding);
         }
         Files.write(
                 folder.resolve("java.options"),

@@ -33,6 +33,7 @@ public final class ClusterPlan {
     private boolean spread;
     private int kernelsPerNode = 1;
     private int heapMebibytes = 512;
+    private String settings = "";
     private Conditions conditions = Conditions.NONE;
     private List<Path> programs = List.of();
     private List<Path> classPath = List.of();
@@ -99,6 +100,12 @@ public final class ClusterPlan {
         return this;
     }
 
+    /** More tables of TOML for each node's configuration, such as {@code [tracing]}. */
+    public ClusterPlan settings(String toml) {
+        settings = toml;
+        return this;
+    }
+
     /** Jars for each node's {@code programs} setting. */
     public ClusterPlan programs(List<Path> jars) {
         programs = existing(jars);
@@ -146,6 +153,10 @@ public final class ClusterPlan {
 
     public Conditions conditions() {
         return conditions;
+    }
+
+    public String settings() {
+        return settings;
     }
 
     public List<Path> programs() {

@@ -2,6 +2,8 @@ package dev.vatline.gateway;
 
 import dev.vatline.gateway.call.PlainCall;
 import dev.vatline.gateway.capnweb.CapnWeb;
+import dev.vatline.gateway.console.Console;
+import dev.vatline.gateway.console.Monitoring;
 import dev.vatline.gateway.session.Budget;
 import dev.vatline.gateway.session.Sessions;
 import dev.vatline.gateway.web.Routes;
@@ -15,5 +17,7 @@ public final class Gateway extends WebServer {
         var sessions = new Sessions(site);
         CapnWeb.addRoutes(routes, sessions, new Budget(Runtime.getRuntime().maxMemory() / 4));
         PlainCall.addRoutes(routes, sessions);
+        Monitoring.addRoutes(routes, site);
+        Console.addRoutes(routes, site.node());
     }
 }

@@ -147,6 +147,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                 group,
                 status.role(),
                 isServing(),
+                status.leader() != Replica.NOBODY,
                 status.term(),
                 problem.isEmpty() ? status.problem() : problem,
                 status.awaited(),

@@ -1,7 +1,7 @@
 package dev.vatline.node;
 
-import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.netty.NettyLoop;
@@ -41,7 +41,12 @@ public final class WebPort implements AutoCloseable {
      * @param tls gives null for plain HTTP
      */
     public record Site(
-            Node node, @Nullable Exporter exporter, NodeConfig config, NodeConfig.Web web, Dialer dialer, Supplier<@Nullable SslContext> tls) {}
+            Node node,
+            @Nullable Exporter exporter,
+            NodeConfig config,
+            NodeConfig.Web web,
+            Dialer dialer,
+            Supplier<@Nullable SslContext> tls) {}
 
     private final Site site;
     private final Network.Port port;

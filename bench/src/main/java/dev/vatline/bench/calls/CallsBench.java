@@ -49,6 +49,7 @@ public final class CallsBench {
             Source source,
             Duration warmUp,
             Duration length,
+            int traceOneIn,
             long seed) {}
 
     private record Reading(long nanos, long cpuNanos, long ownCpuNanos, long answered) {}
@@ -69,6 +70,7 @@ public final class CallsBench {
                 .replicas(settings.replicas)
                 .kernelsPerNode(settings.kernelsPerNode)
                 .heapMebibytes(HEAP_MEBIBYTES)
+                .settings("[tracing]\none_in = " + settings.traceOneIn)
                 .javaOptions(javaOptions);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan);

@@ -29,6 +29,9 @@ final class CallsCommand extends Benchmark {
     @Option(names = "--warm-up", paramLabel = "SECONDS", description = "How long to run before measuring.")
     private int warmUpSeconds = 15;
 
+    @Option(names = "--trace-one-in", paramLabel = "N", description = "Trace this share of the client's requests.")
+    private int traceOneIn;
+
     @Override
     Figures measure() {
         require(replicas == 1 || replicas == 3, "--replicas must be 1 or 3, not " + replicas);
@@ -36,6 +39,7 @@ final class CallsCommand extends Benchmark {
         requireWithin("--in-flight", inFlight, 1, 500_000);
         requireWithin("--seconds", seconds, 1, 86_400);
         requireWithin("--warm-up", warmUpSeconds, 0, 3600);
+        requireWithin("--trace-one-in", traceOneIn, 0, Integer.MAX_VALUE);
         var settings = new CallsBench.Settings(
                 replicas,
                 kernels,
@@ -44,6 +48,7 @@ final class CallsCommand extends Benchmark {
                 source,
                 Duration.ofSeconds(warmUpSeconds),
                 Duration.ofSeconds(seconds),
+                traceOneIn,
                 seed);
         return CallsBench.run(settings, javaOptions, this::tell);
     }

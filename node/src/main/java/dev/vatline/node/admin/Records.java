@@ -86,7 +86,7 @@ public final class Records {
                     in);
         }
         return switch (type.getSimpleName()) {
-            case "long" -> Long.valueOf(in.number());
+            case "long", "Long" -> Long.valueOf(in.number());
             case "int" -> Integer.valueOf(in.count());
             case "boolean" -> in.flag();
             case "String" -> in.text();

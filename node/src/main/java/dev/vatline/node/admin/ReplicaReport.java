@@ -6,6 +6,7 @@ import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public record ReplicaReport(
         int group,
         Role role,
         boolean isServing,
+        boolean knowsLeader,
         int term,
         String problem,
         List<Integer> awaited,
@@ -31,8 +33,30 @@ public record ReplicaReport(
         long commits,
         long syncs,
         @Nullable Census census) {
+    /** Why it cannot take its part in commits now, or empty. */
+    public String unreadiness() {
+        if (!problem.isEmpty()) {
+            return problem;
+        }
+        if (isServing || (role == Role.FOLLOWER && knowsLeader)) {
+            return "";
+        }
+        return role == Role.FOLLOWER || role == Role.LEADER
+                ? "no leader is ready"
+                : roleName().replace('_', ' ');
+    }
+
+    public String roleName() {
+        return role.name().toLowerCase(Locale.ROOT);
+    }
+
     void write(Encoder out) {
-        out.number(group).text(role.name()).flag(isServing).number(term).text(problem);
+        out.number(group)
+                .text(role.name())
+                .flag(isServing)
+                .flag(knowsLeader)
+                .number(term)
+                .text(problem);
         out.list(awaited, (node, to) -> to.number(node)).list(lagging, (node, to) -> to.number(node));
         out.number(commitIndex).number(logBytes).number(commits).number(syncs);
         out.optional(census, ReplicaReport::writeCensus);
@@ -42,6 +66,7 @@ public record ReplicaReport(
         return new ReplicaReport(
                 in.count(),
                 ClusterMap.constant(Role.class, in),
+                in.flag(),
                 in.flag(),
                 in.count(),
                 in.text(),

@@ -47,7 +47,7 @@ public final class Exporter implements AutoCloseable {
         this.resource = resource;
     }
 
-    /** @param resource the attributes that say which node this is */
+    /** Starts the thread. The resource is the attributes that say which node this is. */
     public static Exporter start(URI collector, @Nullable String authorization, Map<String, String> resource) {
         Exporter exporter = new Exporter(collector, authorization, resource);
         exporter.thread.start();

@@ -31,7 +31,7 @@ public final class Tracer {
         random = new SplittableRandom(seed);
     }
 
-    /** @param oneIn of the requests that come with no context, or zero for none */
+    /** Traces one in so many of the requests that come with no context, or none if that is zero. */
     public void configure(int oneIn, Consumer<Span> exporter) {
         this.oneIn = oneIn;
         this.exporter = exporter;

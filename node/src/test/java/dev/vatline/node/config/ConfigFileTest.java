@@ -73,6 +73,16 @@ class ConfigFileTest {
     }
 
     @Test
+    void completesACollectorsAddress() throws IOException {
+        String tracing = SAMPLE + "[tracing]\ncollector = ";
+        assertThat(read(SAMPLE).tracing()).isEqualTo(new NodeConfig.Tracing(0, null, null));
+        assertThat(read(tracing + "'http://otel:4318'").tracing().collector())
+                .hasToString("http://otel:4318/v1/traces");
+        assertThat(read(tracing + "'https://otel/in'").tracing().collector()).hasToString("https://otel/in");
+        assertThatThrownBy(() -> read(tracing + "'otel:4318'")).hasMessageContaining("tracing.collector must be a URL");
+    }
+
+    @Test
     void readsAFileAsWindowsSavesIt() throws IOException {
         assertThat(read("\uFEFF" + SAMPLE.replace("\n", "\r\n"))).isEqualTo(read(SAMPLE));
     }

@@ -1,0 +1,66 @@
+import assert from "node:assert/strict";
+import { execFileSync, spawnSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { range, session, token, until, webs } from "../gateway/cluster.js";
+
+/** @type {(web: string, path: string, secret?: string) => Promise<Response>} */
+const get = (web, path, secret = token) => fetch(web + path, { headers: { authorization: `Bearer ${secret}` } });
+
+/** @param {string} series Summed over the cluster. */
+async function total(series) {
+  const pages = await Promise.all(webs.map(async (web) => (await get(web, "/metrics")).text()));
+  const lines = pages.flatMap((page) => page.split("\n")).filter((line) => line.split(" ")[0].match(`^${series}$`));
+  return lines.reduce((sum, line) => sum + Number(line.split(" ").at(-1)), 0);
+}
+
+test("every node is alive and ready, and says so to anyone", async () => {
+  for (const web of webs) {
+    assert.equal(await (await fetch(`${web}/healthz`)).text(), "ok\n");
+    await until(async () => (await fetch(`${web}/readyz`)).ok);
+  }
+});
+
+test("any token reads metrics, and only an administrator's the console's data", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "vatline-token-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  execFileSync(String(process.env.VATLINE_LAUNCHER), [
+    "token",
+    "create",
+    "scraper",
+    join(folder, "token"),
+    "--names",
+    "nothing",
+  ]);
+  const scraper = readFileSync(join(folder, "token"), "utf8").trim();
+
+  assert.equal((await fetch(`${webs[0]}/metrics`)).status, 401);
+  assert.equal((await get(webs[0], "/metrics", scraper)).status, 200);
+  for (const path of ["overview", "traces", "trace"]) {
+    assert.equal((await fetch(`${webs[0]}/console/api/${path}`)).status, 401);
+    assert.equal((await get(webs[0], `/console/api/${path}`, scraper)).status, 403);
+  }
+  assert.equal((await fetch(`${webs[0]}/console/Console.class`)).status, 404);
+});
+
+test("counters and tables follow the work", async (t) => {
+  const boston = await session(t).lookup("boston");
+  const before = await total("vatline_turns_total");
+  await Promise.all(range(100).map(() => boston.referrals()));
+
+  await until(async () => (await total("vatline_turns_total")) >= before + 100);
+  assert.equal(await total('vatline_table_entries{kernel="\\d+",table="vats"}'), 10);
+  assert.equal(await total('vatline_replica_serving{kernel="\\d+"}'), 9);
+  assert.ok((await total("vatline_commit_duration_seconds_count")) > 0);
+  assert.ok((await total("vatline_spans_exported_total")) >= 11);
+});
+
+const hasPromtool = !spawnSync("promtool", ["--version"]).error;
+
+test("promtool finds nothing wrong", { skip: !hasPromtool && "it is not installed" }, async () => {
+  const input = await (await get(webs[3], "/metrics")).text();
+  const { status, stderr } = spawnSync("promtool", ["check", "metrics"], { input, encoding: "utf8" });
+  assert.equal(status, 0, stderr);
+});

@@ -1,0 +1,111 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { newHttpBatchRpcSession } from "capnweb";
+import { session, token, until, webs } from "../gateway/cluster.js";
+import { openConsole, photograph, signIn } from "./viewer.js";
+
+/** @import {Stub} from "../gateway/cluster.js" */
+
+const ROUTE = ["tokyo", "chicago", "seoul", "denver", "taipei", "miami", "manila", "austin", "mumbai"];
+const TRACE = "0af7651916cd43dd8448eb211c80319c";
+
+/** @param {Stub} first */
+const chain = (first) => ROUTE.reduce((bank, city) => bank.via(city), first).referrals();
+
+/** @type {(trace: string) => Stub} */
+const traced = (trace) =>
+  newHttpBatchRpcSession(
+    new Request(`${webs[0]}/rpc`, {
+      headers: { authorization: `Bearer ${token}`, traceparent: `00-${trace}-b7ad6b7169203331-01` },
+    }),
+  );
+
+test("it shows a working cluster, and draws a chain beside its floor", async (t) => {
+  const boston = await session(t).lookup("boston");
+  let isBusy = true;
+  const load = Array.from({ length: 16 }, () =>
+    until(() =>
+      chain(boston).then(
+        () => !isBusy,
+        () => true,
+      ),
+    ),
+  );
+  const page = await openConsole(t);
+  await signIn(page, "wrong");
+  await page.getByRole("alert").getByText("token").waitFor();
+  await signIn(page);
+  await page.getByText("9 of 9 nodes up, 9 of 9 kernels serving").waitFor();
+  await page.locator(".tile", { hasText: /^Turns a second[1-9]/ }).waitFor();
+  await page.locator(".tile", { hasText: /^Commit, median[0-9.]+ m?s/ }).waitFor();
+  assert.deepEqual(await page.locator(".region strong").allTextContents(), ["eu", "us", "asia"]);
+
+  await page.getByRole("button", { name: "Trace the next requests" }).click();
+  await page.locator("#traces option").nth(5).waitFor({ state: "attached" });
+  await page.getByLabel("Recent traces").selectOption({ index: 1 });
+  await page.locator(".timeline").waitFor();
+
+  await chain(traced(TRACE).lookup("boston"));
+  await page.getByLabel("Trace id").fill(`00-${TRACE}-b7ad6b7169203331-01`);
+  await page.getByLabel("Trace id").press("Enter");
+  await page.getByText(`Spans of trace ${TRACE}`).waitFor();
+  assert.equal(await page.locator(".timeline title", { hasText: /^[a-z]+ (via|referrals): ran/ }).count(), 10);
+  const floorMillis = Number.parseFloat(String(await page.locator(".summary .good").textContent()));
+  assert.ok(floorMillis >= 400, `ten crossings of 40 ms cannot take ${floorMillis} ms`);
+  await photograph(page, "console");
+  isBusy = false;
+  await Promise.all(load);
+
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("A token").waitFor();
+});
+
+test("a caller's words stay text", async (t) => {
+  const trace = "1".repeat(32);
+  await traced(trace)
+    .lookup("boston")
+    ["<b>bold</b>"]()
+    .catch(() => {});
+  const page = await openConsole(t, `${webs[4]}/console/#${trace}`);
+  await signIn(page);
+  await page.getByText("Spans of trace").click();
+  await page.getByRole("cell", { name: "<b>bold</b>" }).waitFor();
+  await page.getByRole("cell", { name: "UnknownMethod" }).waitFor();
+
+  await page.getByLabel("Trace id").fill("2".repeat(32));
+  await page.getByLabel("Trace id").press("Enter");
+  await page.getByText("No node has a span of that trace").waitFor();
+});
+
+test("it stays usable at 600 nodes", async (t) => {
+  const readings = JSON.parse(readFileSync("../../../target/made-up-cluster.json", "utf8"));
+  assert.ok(JSON.stringify(readings[0]).length < 400_000);
+  const page = await openConsole(t);
+  let asked = 0;
+  await page.route("**/api/overview", (route) => route.fulfill({ json: readings[Math.min(asked++, 1)] }));
+  await signIn(page);
+  await page.getByText("598 of 600 nodes up").waitFor();
+  await page.locator(".tile", { hasText: "Turns a second179,192" }).waitFor();
+  const names = () => page.locator("#nodes td:first-child").allTextContents();
+
+  assert.deepEqual((await names()).slice(0, 2), ["eu-78", "asia-32"]);
+  assert.equal(await page.locator(".squares button").count(), 600);
+  assert.equal(await page.locator("#backlogs td").first().textContent(), "<img src=x onerror=alert(1)>");
+  assert.ok((await page.locator("*").count()) < 2000);
+  await photograph(page, "console-600");
+
+  await page.getByRole("button", { name: "Turns/s", exact: true }).click();
+  assert.equal((await names())[0], "asia-200");
+  await page.getByRole("button", { name: "Show all" }).click();
+  assert.equal((await names()).length, 600);
+  await page.getByTitle("us-7: up").click();
+  assert.deepEqual(await names(), ["us-7"]);
+  await page.getByLabel("Filter nodes").fill("down");
+  assert.deepEqual(await names(), ["eu-78", "asia-32"]);
+
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.emulateMedia({ colorScheme: "dark" });
+  await photograph(page, "console-phone");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+});

@@ -1,0 +1,77 @@
+package dev.vatline.gateway.console;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** Prometheus's text format. Samples belong to the family that was last begun. */
+final class Exposition {
+    static final String TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private final StringBuilder text = new StringBuilder();
+    private String family = "";
+
+    Exposition counter(String name, String help) {
+        return begin(name, "counter", help);
+    }
+
+    Exposition gauge(String name, String help) {
+        return begin(name, "gauge", help);
+    }
+
+    Exposition summary(String name, String help) {
+        return begin(name, "summary", help);
+    }
+
+    /** It takes a count for each bound, and one for all that is past the last. */
+    void histogram(String name, String help, List<Long> boundsMicros, List<Long> counts, long sumMicros) {
+        begin(name, "histogram", help);
+        long total = 0;
+        for (int bucket = 0; bucket < counts.size(); bucket++) {
+            total += counts.get(bucket);
+            String bound = bucket < boundsMicros.size() ? seconds(boundsMicros.get(bucket)) : "+Inf";
+            sample(name + "_bucket", Long.toString(total), "le", bound);
+        }
+        addSummary(total, sumMicros);
+    }
+
+    void addSummary(long count, long sumMicros, String... labels) {
+        sample(family + "_sum", seconds(sumMicros), labels);
+        sample(family + "_count", Long.toString(count), labels);
+    }
+
+    /** The labels are names and values in turn. */
+    Exposition add(long value, String... labels) {
+        return sample(family, Long.toString(value), labels);
+    }
+
+    Exposition addSeconds(long micros, String... labels) {
+        return sample(family, seconds(micros), labels);
+    }
+
+    @Override
+    public String toString() {
+        return text.toString();
+    }
+
+    private Exposition begin(String name, String type, String help) {
+        family = name;
+        text.append("# HELP %1$s %2$s\n# TYPE %1$s %3$s\n".formatted(name, help, type));
+        return this;
+    }
+
+    private Exposition sample(String name, String value, String... labels) {
+        StringJoiner pairs = new StringJoiner(",", "{", "}").setEmptyValue("");
+        for (int i = 0; i < labels.length; i += 2) {
+            String escaped =
+                    labels[i + 1].replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n");
+            pairs.add(labels[i] + "=\"" + escaped + "\"");
+        }
+        text.append(name).append(pairs).append(' ').append(value).append('\n');
+        return this;
+    }
+
+    private static String seconds(long micros) {
+        return BigDecimal.valueOf(micros, 6).stripTrailingZeros().toPlainString();
+    }
+}

@@ -1,0 +1,98 @@
+package dev.vatline.gateway.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.vatline.gateway.web.Access;
+import dev.vatline.gateway.web.Reply;
+import dev.vatline.gateway.web.Request;
+import dev.vatline.gateway.web.Routes;
+import dev.vatline.node.WebPort;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.telemetry.Exporter;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.runtime.Grant;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** What a supervisor, a load balancer and Prometheus ask of one node. None of it involves another node. */
+public final class Monitoring {
+    private static final Duration FRESHNESS = Duration.ofMillis(250);
+    private static final long PATIENCE_SECONDS = 5;
+
+    private final WebPort.Site site;
+    private final Shared<NodeReport> report;
+
+    private Monitoring(WebPort.Site site) {
+        this.site = site;
+        report = new Shared<>(FRESHNESS, site.node()::report);
+    }
+
+    public static void addRoutes(Routes routes, WebPort.Site site) {
+        var monitoring = new Monitoring(site);
+        routes.get("/healthz", Access.ANYONE, request -> monitoring.answer(request, _ -> Reply.text(200, "ok\n")));
+        routes.get("/readyz", Access.ANYONE, request -> monitoring.answer(request, monitoring::readiness));
+        routes.get(
+                "/metrics",
+                Access.ANY_TOKEN,
+                request -> monitoring.answer(request, now -> monitoring.metrics(request, now)));
+    }
+
+    /** Whether every replica that the map gives this node is taking part, under a leader. */
+    static boolean isReady(Charter charter, NodeReport report) {
+        List<Integer> working = report.replicas().stream()
+                .filter(replica -> replica.unreadiness().isEmpty())
+                .map(ReplicaReport::group)
+                .toList();
+        return report.node() != ClusterMap.NOBODY
+                && charter.map().node(report.node()).standing() == Standing.ACTIVE
+                && charter.map().kernels().stream()
+                        .filter(seat -> seat.replicas().contains(report.node()))
+                        .allMatch(seat -> working.contains(seat.kernel()));
+    }
+
+    private CompletionStage<Reply> answer(Request request, Function<NodeReport, Reply> reply) {
+        return report.get(request.loop())
+                .thenApply(reply)
+                .completeOnTimeout(
+                        Reply.text(503, "a loop of this node is stuck\n"), PATIENCE_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Anyone may ask, so it gives no details. */
+    private Reply readiness(NodeReport now) {
+        return isReady(site.node().charter(), now)
+                ? Reply.text(200, "ready\n")
+                : Reply.text(503, "not ready: `vatline status` says why\n");
+    }
+
+    private Reply metrics(Request request, NodeReport now) {
+        Grant grant = request.caller().token().grant();
+        Exposition out = new Exposition();
+        out.gauge("vatline_node_info", "Which node this is.")
+                .add(
+                        1,
+                        "cluster",
+                        site.node().charter().map().cluster(),
+                        "node",
+                        site.config().name(),
+                        "region",
+                        site.config().region());
+        out.gauge("vatline_ready", "Whether /readyz answers 200.")
+                .add(isReady(site.node().charter(), now) ? 1 : 0);
+        NodeMetrics.write(now, source -> grant.administer() || grant.mayLookUp(source), out);
+        Exporter exporter = site.exporter();
+        if (exporter != null) {
+            out.counter("vatline_spans_exported_total", "Spans that the collector accepted.")
+                    .add(exporter.exported());
+            out.counter("vatline_spans_dropped_total", "Spans that the collector refused, or was too slow for.")
+                    .add(exporter.dropped());
+        }
+        JvmMetrics.write(out);
+        return Reply.of(200, Exposition.TYPE, out.toString().getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,126 @@
+package dev.vatline.gateway.console;
+
+import dev.vatline.kernel.Backlog;
+import dev.vatline.kernel.Census;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.telemetry.Vitals;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** A node's report as metrics. The number of series depends on its replicas, and never on its vats or clients. */
+final class NodeMetrics {
+    static final int NAMED_BACKLOGS = 10;
+
+    /** Anything smaller is ordinary traffic, and would make new series at every scrape. */
+    static final long NAMED_BACKLOG_BYTES = 1 << 20;
+
+    private NodeMetrics() {}
+
+    /** @param mayName whether the reader may know of a vat or a session */
+    static void write(NodeReport report, Predicate<String> mayName, Exposition out) {
+        writeWork(report.vitals(), out);
+        out.gauge("vatline_clients", "Clients that are attached to this node's kernels.")
+                .add(report.clients());
+        out.gauge("vatline_peer_connections", "Connections to other nodes.").add(report.connections());
+        out.counter("vatline_peer_packets_sent_total", "Packets sent to other nodes.")
+                .add(report.packetsSent());
+        out.gauge("vatline_map_version", "The version of the cluster's map that this node has.")
+                .add(report.mapVersion());
+        writeReplicas(report.replicas(), out);
+        writeTables(report.replicas(), out);
+        writeBacklogs(report.backlogs(), mayName, out);
+    }
+
+    private static void writeWork(Vitals vitals, Exposition out) {
+        out.counter("vatline_turns_total", "Calls and continuations that have run and committed.")
+                .add(vitals.turns());
+        out.counter("vatline_failed_turns_total", "Turns that ended in a failure.")
+                .add(vitals.failedTurns());
+        out.counter("vatline_client_requests_total", "Clients' requests that sent one or more calls.")
+                .add(vitals.requests());
+        out.histogram(
+                "vatline_commit_duration_seconds",
+                "From sealing a batch until most replicas have synced it.",
+                Vitals.COMMIT_BOUNDS_MICROS,
+                vitals.commitCounts(),
+                vitals.commitMicros());
+        out.counter("vatline_spans_total", "Spans recorded.").add(vitals.spans());
+        out.counter("vatline_spans_skipped_total", "Sampled turns that came too fast to be recorded.")
+                .add(vitals.skippedSpans());
+    }
+
+    private static void writeReplicas(List<ReplicaReport> replicas, Exposition out) {
+        out.gauge("vatline_replica_role", "The role that a replica has now.");
+        replicas.forEach(replica -> out.add(1, "kernel", kernel(replica), "role", replica.roleName()));
+        each(
+                replicas,
+                replica -> replica.isServing() ? 1 : 0,
+                out.gauge("vatline_replica_serving", "Whether it leads and is running."));
+        each(replicas, ReplicaReport::term, out.gauge("vatline_replica_term", "Grows with each election."));
+        each(
+                replicas,
+                ReplicaReport::commitIndex,
+                out.gauge("vatline_replica_commit_index", "The last entry that it knows to be committed."));
+        each(
+                replicas,
+                replica -> replica.lagging().size(),
+                out.gauge("vatline_replica_lagging_followers", "Followers that are behind or silent."));
+        each(replicas, ReplicaReport::logBytes, out.gauge("vatline_replica_log_bytes", "The size of its log files."));
+        each(replicas, ReplicaReport::syncs, out.counter("vatline_replica_syncs_total", "Syncs of its log."));
+    }
+
+    private static void writeTables(List<ReplicaReport> replicas, Exposition out) {
+        Map<String, Census> censuses = new LinkedHashMap<>();
+        for (ReplicaReport replica : replicas) {
+            if (replica.census() != null) {
+                censuses.put(kernel(replica), replica.census());
+            }
+        }
+        out.gauge("vatline_table_entries", "Entries in each table of a kernel that this node leads.");
+        censuses.forEach((kernel, census) ->
+                Tables.sizes(census).forEach((table, size) -> out.add(size, "kernel", kernel, "table", table)));
+        out.counter("vatline_link_anomalies_total", "Frames that named something that does not exist.");
+        censuses.forEach((kernel, census) -> out.add(census.anomalies(), "kernel", kernel));
+    }
+
+    private static void writeBacklogs(List<Backlog> backlogs, Predicate<String> mayName, Exposition out) {
+        out.gauge("vatline_largest_backlog_bytes", "The most that any one connection has sent and not had delivered.")
+                .add(backlogs.stream()
+                        .mapToLong(Backlog::undeliveredBytes)
+                        .max()
+                        .orElse(0));
+        out.gauge(
+                        "vatline_overloaded_connections",
+                        "Of each kernel's five largest backlogs, those that are slowed or cut.")
+                .add(backlogs.stream().filter(Backlog::isPaced).count(), "state", "paced")
+                .add(backlogs.stream().filter(Backlog::isCut).count(), "state", "cut");
+        out.gauge("vatline_backlog_bytes", "The ten largest backlogs of 1 MiB or more.");
+        // Two sessions can have one name, and a series must appear only once.
+        Map<List<String>, Long> named = new LinkedHashMap<>();
+        backlogs.stream()
+                .filter(backlog -> backlog.undeliveredBytes() >= NAMED_BACKLOG_BYTES && mayName.test(backlog.source()))
+                .sorted(Comparator.comparingLong(Backlog::undeliveredBytes).reversed())
+                .limit(NAMED_BACKLOGS)
+                .forEach(backlog -> named.merge(
+                        List.of(
+                                backlog.source(),
+                                backlog.kernel() == Backlog.ALL_KERNELS ? "any" : Integer.toString(backlog.kernel())),
+                        backlog.undeliveredBytes(),
+                        Long::sum));
+        named.forEach((ends, bytes) -> out.add(bytes, "source", ends.getFirst(), "to_kernel", ends.getLast()));
+    }
+
+    private static void each(List<ReplicaReport> replicas, ToLongFunction<ReplicaReport> value, Exposition out) {
+        replicas.forEach(replica -> out.add(value.applyAsLong(replica), "kernel", kernel(replica)));
+    }
+
+    private static String kernel(ReplicaReport replica) {
+        return replica.group() == Charter.KEEPERS ? "map" : Integer.toString(replica.group());
+    }
+}

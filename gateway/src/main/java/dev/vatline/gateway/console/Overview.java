@@ -1,0 +1,105 @@
+package dev.vatline.gateway.console;
+
+import dev.vatline.kernel.Backlog;
+import dev.vatline.kernel.Census;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.telemetry.Vitals;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the console shows of a cluster. It grows by one short row for each node, and nothing else in it grows. */
+public record Overview(
+        String cluster,
+        int kernels,
+        int servingKernels,
+        int problemCount,
+        List<String> problems,
+        List<Long> commitBoundsMicros,
+        List<Row> nodes,
+        List<Queued> backlogs) {
+    private static final int MAX_LISTED = 50;
+
+    /** One node. Its vitals are null if it did not answer. */
+    public record Row(
+            String name,
+            String region,
+            String state,
+            int leads,
+            int replicas,
+            int clients,
+            int connections,
+            long packets,
+            @Nullable Vitals vitals,
+            Map<String, Long> tables) {}
+
+    /** One connection's backlog. */
+    public record Queued(String source, String node, String target, long bytes, String state) {}
+
+    public static Overview of(AdminReply.Reports reports) {
+        ClusterMap map = reports.map();
+        Health health = new Health(reports);
+        List<String> problems = health.problems();
+        return new Overview(
+                map.cluster(),
+                map.kernels().size(),
+                health.censuses().size(),
+                problems.size(),
+                problems.stream().limit(MAX_LISTED).toList(),
+                Vitals.COMMIT_BOUNDS_MICROS,
+                map.nodes().stream()
+                        .filter(node -> node.standing() != Standing.REMOVED)
+                        .map(node -> row(node, health.node(node.id())))
+                        .toList(),
+                reports.nodes().stream()
+                        .flatMap(node -> node.backlogs().stream().map(backlog -> queued(map, node, backlog)))
+                        .sorted(Comparator.comparingLong(Queued::bytes).reversed())
+                        .limit(MAX_LISTED)
+                        .toList());
+    }
+
+    private static Row row(Member node, @Nullable NodeReport report) {
+        if (report == null) {
+            return new Row(node.name(), node.region(), "down", 0, 0, 0, 0, 0, null, Map.of());
+        }
+        List<Census> led = report.replicas().stream()
+                .map(ReplicaReport::census)
+                .filter(Objects::nonNull)
+                .toList();
+        Map<String, Long> tables = new LinkedHashMap<>();
+        led.forEach(census -> Tables.sizes(census).forEach((table, size) -> tables.merge(table, size, Long::sum)));
+        boolean isWell = report.replicas().stream()
+                .allMatch(replica -> replica.unreadiness().isEmpty());
+        String state = node.standing() == Standing.DRAINING ? "draining" : isWell ? "up" : "troubled";
+        return new Row(
+                node.name(),
+                node.region(),
+                state,
+                led.size(),
+                report.replicas().size(),
+                report.clients(),
+                report.connections(),
+                report.packetsSent(),
+                report.vitals(),
+                tables);
+    }
+
+    private static Queued queued(ClusterMap map, NodeReport node, Backlog backlog) {
+        return new Queued(
+                backlog.source(),
+                map.node(node.node()).name(),
+                backlog.kernel() == Backlog.ALL_KERNELS ? "any kernel" : Charter.show(backlog.kernel()),
+                backlog.undeliveredBytes(),
+                backlog.isCut() ? "cut" : backlog.isPaced() ? "paced" : "flowing");
+    }
+}

@@ -1,0 +1,144 @@
+package dev.vatline.gateway.console;
+
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.telemetry.Span;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * One trace, laid out for drawing. Times count from the start of its first span.
+ *
+ * @param path the steps that led to the last commit, in order
+ * @param floorMicros when each of those would start if only the network took time. Empty if that is not known.
+ * @param partial whether spans are known to be missing
+ */
+record Timeline(String id, List<Step> steps, List<Integer> path, List<Long> floorMicros, boolean partial) {
+    static final int NO_CAUSE = -1;
+
+    /** One span, with the index of the one that it had to follow. */
+    record Step(
+            int nodeNumber,
+            String node,
+            String region,
+            String vat,
+            String method,
+            String failure,
+            int cause,
+            long startMicros,
+            long ranMicros,
+            long endMicros) {}
+
+    /** Two nodes, the lower number first. */
+    record Leg(int from, int to) {}
+
+    /** It takes one or more spans, in the order of their starts. */
+    static Timeline of(List<Span> spans, ClusterMap map) {
+        Map<Long, Integer> indexes = new HashMap<>();
+        IntStream.range(0, spans.size())
+                .forEach(index -> indexes.put(spans.get(index).id(), index));
+        int[] parents = spans.stream()
+                .mapToInt(span -> indexes.getOrDefault(span.parent(), NO_CAUSE))
+                .toArray();
+        List<Step> steps = new ArrayList<>();
+        for (Span span : spans) {
+            Member node = map.node(span.node());
+            long startMicros = span.startMicros() - spans.getFirst().startMicros();
+            steps.add(new Step(
+                    node.id(),
+                    node.name(),
+                    node.region(),
+                    span.vat(),
+                    span.method(),
+                    span.failure(),
+                    cause(spans, parents, steps.size()),
+                    startMicros,
+                    span.ranMicros(),
+                    startMicros + span.committedMicros()));
+        }
+        boolean hasOrphan = IntStream.range(0, spans.size())
+                .anyMatch(
+                        index -> parents[index] == NO_CAUSE && spans.get(index).kind() != Span.Kind.REQUEST);
+        return new Timeline(
+                spans.getFirst().trace().toString(),
+                steps,
+                path(steps),
+                List.of(),
+                hasOrphan || spans.size() >= AdminReply.Spans.MAX_OF_TRACE);
+    }
+
+    /** The pairs of machines that the path crosses between. */
+    List<Leg> legs() {
+        return IntStream.range(1, path.size())
+                .mapToObj(this::leg)
+                .filter(leg -> leg.from != leg.to)
+                .distinct()
+                .toList();
+    }
+
+    /** It stays without a floor unless every leg has been timed. */
+    Timeline withFloor(Map<Leg, Long> roundTripMicros) {
+        if (!roundTripMicros.keySet().containsAll(legs())) {
+            return this;
+        }
+        List<Long> floors = new ArrayList<>(List.of(0L));
+        for (int hop = 1; hop < path.size(); hop++) {
+            floors.add(floors.getLast() + roundTripMicros.getOrDefault(leg(hop), 0L) / 2);
+        }
+        return new Timeline(id, steps, path, floors, partial);
+    }
+
+    private Leg leg(int hop) {
+        int from = steps.get(path.get(hop - 1)).nodeNumber;
+        int to = steps.get(path.get(hop)).nodeNumber;
+        return new Leg(Math.min(from, to), Math.max(from, to));
+    }
+
+    /**
+     * A call follows its parent. A continuation's parent is the turn that saved it, but what it waited for is taken to be
+     * the latest of that turn's offspring that it could have heard from.
+     */
+    private static int cause(List<Span> spans, int[] parents, int index) {
+        Span span = spans.get(index);
+        if (span.kind() != Span.Kind.CONTINUATION || parents[index] == NO_CAUSE) {
+            return parents[index];
+        }
+        int cause = parents[index];
+        Set<Integer> offspring = new HashSet<>(Set.of(cause));
+        for (int other = cause + 1; other < index; other++) {
+            Span earlier = spans.get(other);
+            if (offspring.contains(parents[other])) {
+                offspring.add(other);
+                if (earlier.kernel() == span.kernel()
+                        || earlier.startMicros() + earlier.committedMicros() <= span.startMicros()) {
+                    cause = other;
+                }
+            }
+        }
+        return cause;
+    }
+
+    private static List<Integer> path(List<Step> steps) {
+        int last = 0;
+        for (int index = 1; index < steps.size(); index++) {
+            // Turns of one batch commit together, give or take rounding, and then the later one is the end.
+            if (steps.get(index).endMicros >= steps.get(last).endMicros || steps.get(index).cause == last) {
+                last = index;
+            }
+        }
+        SequencedSet<Integer> path = new LinkedHashSet<>();
+        int step = last;
+        while (step != NO_CAUSE && path.add(step)) {
+            step = steps.get(step).cause;
+        }
+        return List.copyOf(path.reversed());
+    }
+}

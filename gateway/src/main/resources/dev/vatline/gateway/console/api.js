@@ -1,0 +1,78 @@
+/**
+ * What a node's kernels have committed since it started.
+ * @typedef {{uptimeMillis: number, turns: number, failedTurns: number, requests: number, commitCounts: number[]}} Vitals
+ */
+/**
+ * @typedef {object} Machine
+ * @property {string} name
+ * @property {string} region
+ * @property {"up" | "troubled" | "draining" | "down"} state
+ * @property {number} leads
+ * @property {number} replicas
+ * @property {number} clients
+ * @property {number} connections
+ * @property {number} packets
+ * @property {Vitals | null} vitals
+ * @property {Record<string, number>} tables
+ */
+/** @typedef {{source: string, node: string, target: string, bytes: number, state: string}} Backlog */
+/**
+ * @typedef {object} Overview
+ * @property {string} cluster
+ * @property {number} kernels
+ * @property {number} servingKernels
+ * @property {number} problemCount
+ * @property {string[]} problems
+ * @property {number[]} commitBoundsMicros
+ * @property {Machine[]} nodes
+ * @property {Backlog[]} backlogs
+ */
+/** @typedef {{id: string, session: string, node: string, startMillis: number}} Listed */
+/**
+ * @typedef {object} Step
+ * @property {string} node
+ * @property {string} region
+ * @property {string} vat
+ * @property {string} method
+ * @property {string} failure
+ * @property {number} cause The index of the step that it followed, or -1.
+ * @property {number} startMicros
+ * @property {number} ranMicros
+ * @property {number} endMicros
+ */
+/**
+ * @typedef {object} Timeline
+ * @property {string} id
+ * @property {Step[]} steps
+ * @property {number[]} path The steps that led to the last commit.
+ * @property {number[]} floorMicros The earliest that each of those could start. Empty if it was not measured.
+ * @property {boolean} partial
+ */
+
+const PATIENCE_MILLIS = 30_000;
+
+/** The node does not accept the token, or not for this. */
+export class Refusal extends Error {}
+
+/**
+ * @template T
+ * @param {string} path
+ * @returns {Promise<T>}
+ */
+export async function ask(path, method = "GET") {
+  const response = await fetch(`api/${path}`, {
+    method,
+    headers: { authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    signal: AbortSignal.timeout(PATIENCE_MILLIS),
+  });
+  const body = await response.json();
+  if (!response.ok) {
+    throw [401, 403].includes(response.status) ? new Refusal(body.error.message) : new Error(body.error.message);
+  }
+  return body;
+}
+
+/** @param {unknown} error */
+export function describe(error) {
+  return error instanceof Error ? error.message : String(error);
+}

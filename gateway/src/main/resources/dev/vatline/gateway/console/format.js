@@ -1,0 +1,26 @@
+// Each shows NaN, which means "not known", as a dash.
+
+const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const SHORT = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+
+/** @param {number} value */
+export function count(value) {
+  return Number.isNaN(value) ? "–" : (value > 0 && value < 1 ? SHORT : WHOLE).format(value);
+}
+
+/** @param {number} micros */
+export function time(micros) {
+  if (Number.isNaN(micros)) {
+    return "–";
+  }
+  return Math.abs(micros) < 1e6 ? `${SHORT.format(micros / 1e3)} ms` : `${SHORT.format(micros / 1e6)} s`;
+}
+
+/** @param {number} size */
+export function bytes(size) {
+  const power = Math.min(3, Math.floor(Math.log2(Math.max(1, size)) / 10));
+  return `${SHORT.format(size / 1024 ** power)} ${["B", "KiB", "MiB", "GiB"][power]}`;
+}
+
+/** @type {(number: number, noun: string) => string} */
+export const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;

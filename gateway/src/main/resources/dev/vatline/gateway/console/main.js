@@ -1,0 +1,86 @@
+/** @import {Overview} from "./api.js" */
+import { ask, describe, Refusal } from "./api.js";
+import { find } from "./dom.js";
+import { setUpNodes, showNodes } from "./nodes.js";
+import { showOverview } from "./overview.js";
+import { rate } from "./rates.js";
+import { showRegions } from "./regions.js";
+import { listTraces, setUpTraces, showTrace } from "./traces.js";
+
+// Each refresh asks every node, so a larger cluster is asked less often.
+const LEAST_PAUSE_MILLIS = 2000;
+const PAUSE_MILLIS_PER_NODE = 10;
+
+/** @type {import("./rates.js").Rated[]} */
+let nodes = [];
+
+/** @param {string} message */
+function complain(message) {
+  find("#error").textContent = message;
+  find("#error").hidden = message === "";
+  find("main").classList.toggle("stale", message !== "");
+}
+
+/** @param {boolean} isSignedIn */
+function showPage(isSignedIn) {
+  find("main").hidden = !isSignedIn;
+  find("#verdict").hidden = !isSignedIn;
+  find("#sign-out").hidden = !isSignedIn;
+  find("#sign-in").hidden = isSignedIn;
+}
+
+async function refresh() {
+  /** @type {Overview} */
+  const overview = await ask("overview");
+  nodes = rate(overview, nodes);
+  showOverview(overview, nodes);
+  showRegions(nodes, overview.commitBoundsMicros);
+  showNodes(nodes, overview.commitBoundsMicros);
+  complain("");
+  if (find("main").hidden) {
+    showPage(true);
+    showTrace();
+  }
+  await listTraces();
+}
+
+async function watch() {
+  try {
+    if (!document.hidden) {
+      await refresh();
+    }
+  } catch (error) {
+    if (error instanceof Refusal) {
+      sessionStorage.removeItem("token");
+      showPage(false);
+      complain(error.message);
+      return;
+    }
+    complain(`Cannot refresh: ${describe(error)}. Trying again. Any other node serves this page too.`);
+  }
+  setTimeout(watch, Math.max(LEAST_PAUSE_MILLIS, PAUSE_MILLIS_PER_NODE * nodes.length));
+}
+
+find("#sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const token = find("#token").value.trim();
+  find("#token").value = "";
+  if (!/^[!-~]+$/.test(token)) {
+    complain("That is not a token: it has a space, or a character outside ASCII.");
+    return;
+  }
+  sessionStorage.setItem("token", token);
+  find("#sign-in").hidden = true;
+  watch();
+});
+find("#sign-out").addEventListener("click", () => {
+  sessionStorage.removeItem("token");
+  location.reload();
+});
+setUpNodes();
+setUpTraces();
+if (sessionStorage.getItem("token") === null) {
+  showPage(false);
+} else {
+  watch();
+}

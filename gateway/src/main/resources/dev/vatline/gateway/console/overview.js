@@ -1,0 +1,111 @@
+/** @import {Overview} from "./api.js" */
+/** @import {Rated, Rates} from "./rates.js" */
+import { find, html, note, svg, table } from "./dom.js";
+import { bytes, count, counted, time } from "./format.js";
+import { commitMicros, sum, total } from "./rates.js";
+
+const HISTORY_READINGS = 90;
+
+/** @type {Rates[]} */
+const history = [];
+
+/**
+ * @param {Overview} overview
+ * @param {Rated[]} nodes
+ */
+export function showOverview(overview, nodes) {
+  document.title = `${overview.cluster} · Vatline`;
+  find("#cluster").textContent = overview.cluster;
+  showHealth(overview);
+  showTiles(overview.commitBoundsMicros, total(nodes));
+  showBacklogs(overview);
+  showTables(nodes);
+}
+
+/** @param {Overview} overview */
+function showHealth({ nodes, kernels, servingKernels, problems, problemCount }) {
+  const answering = nodes.filter((node) => node.state !== "down").length;
+  const verdict = find("#verdict");
+  verdict.className = servingKernels < kernels ? "down" : problemCount > 0 ? "troubled" : "good";
+  const text = `${count(answering)} of ${counted(nodes.length, "node")} up, ${count(servingKernels)} of ${counted(kernels, "kernel")} serving`;
+  if (verdict.textContent !== text) {
+    verdict.textContent = text;
+  }
+  const more = problemCount > problems.length ? [`and ${count(problemCount - problems.length)} more`] : [];
+  find("#problems").hidden = problemCount === 0;
+  find("#problems ul").replaceChildren(...[...problems, ...more].map((problem) => html("li", {}, problem)));
+}
+
+/**
+ * @param {number[]} bounds
+ * @param {Rates} latest
+ */
+function showTiles(bounds, latest) {
+  history.push(latest);
+  history.splice(0, history.length - HISTORY_READINGS);
+  /** @type {(title: string, format: (value: number) => string, read: (rates: Rates) => number) => HTMLElement} */
+  const tile = (title, format, read) =>
+    html(
+      "div",
+      { class: "tile" },
+      html("span", { class: "note" }, title),
+      html("strong", {}, format(read(latest))),
+      sparkline(history.map(read)),
+    );
+  find("#tiles").replaceChildren(
+    tile("Turns a second", count, (rates) => rates.turns),
+    tile("Client requests a second", count, (rates) => rates.requests),
+    tile("Failed turns a second", count, (rates) => rates.failedTurns),
+    tile("Packets a second", count, (rates) => rates.packets),
+    tile("Commit, median", time, (rates) => commitMicros(rates, bounds, 0.5)),
+    tile("Commit, 99th percentile", time, (rates) => commitMicros(rates, bounds, 0.99)),
+  );
+}
+
+/** @param {number[]} values */
+function sparkline(values) {
+  const known = values.filter(Number.isFinite);
+  const highest = Math.max(...known, Number.MIN_VALUE);
+  const points = known.map((value, index) => `${index},${19 - 18 * (value / highest)}`).join(" ");
+  const viewBox = `0 0 ${Math.max(1, known.length - 1)} 20`;
+  return svg("svg", { viewBox, preserveAspectRatio: "none", "aria-hidden": "true" }, svg("polyline", { points }));
+}
+
+/** @param {Overview} overview */
+function showBacklogs({ backlogs }) {
+  find("#backlogs").replaceChildren(
+    backlogs.length === 0
+      ? note("No connection has a backlog.")
+      : table(
+          [
+            { title: "From", value: (backlog) => backlog.source },
+            { title: "On", value: (backlog) => backlog.node },
+            { title: "To", value: (backlog) => backlog.target },
+            { title: "Undelivered", value: (backlog) => backlog.bytes, format: bytes },
+            { title: "State", value: (backlog) => backlog.state, style: (backlog) => backlog.state },
+          ],
+          backlogs,
+        ),
+  );
+}
+
+/** @param {Rated[]} nodes */
+function showTables(nodes) {
+  const names = [...new Set(nodes.flatMap((node) => Object.keys(node.tables)))];
+  const sizes = names.map((name) => {
+    const each = nodes.map((node) => node.tables[name] ?? 0);
+    const most = Math.max(...each);
+    return { name, entries: sum(each), most, node: most > 0 ? nodes[each.indexOf(most)].name : "" };
+  });
+  find("#tables").replaceChildren(
+    table(
+      [
+        { title: "Table", value: (size) => size.name.replaceAll("_", " ") },
+        { title: "Entries", value: (size) => size.entries, format: count },
+        { title: "Most", value: (size) => size.most, format: count },
+        { title: "On", value: (size) => size.node },
+      ],
+      sizes,
+    ),
+  );
+}

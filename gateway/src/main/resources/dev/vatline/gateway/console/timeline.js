@@ -1,0 +1,178 @@
+/** @import {Step, Timeline} from "./api.js" */
+import { html, note, svg, table } from "./dom.js";
+import { counted, time } from "./format.js";
+
+const WIDTH = 1360;
+const LEFT = 130;
+const RIGHT = 130;
+const TOP = 64;
+const LANE = 28;
+const LABEL_CHARS = 28;
+const CHAR_WIDTH = 6.5;
+const NAMES = new Intl.Collator("en", { numeric: true });
+
+/** @typedef {{x: (micros: number) => number, y: (step: Step) => number, bottom: number}} Scale */
+
+/**
+ * One lane for each machine, with the chain as it ran and as it would if only the network took time.
+ * @param {Timeline} timeline
+ */
+export function drawTimeline(timeline) {
+  const { steps, path, floorMicros } = timeline;
+  const lanes = [...new Map(steps.map((step) => [step.node, step])).values()].sort(
+    (one, other) =>
+      Number(other.region === steps[0].region) - Number(one.region === steps[0].region) ||
+      NAMES.compare(one.region, other.region) ||
+      NAMES.compare(one.node, other.node),
+  );
+  const laneOf = new Map(lanes.map((step, index) => [step.node, index]));
+  const originMicros = steps[path[0]].startMicros;
+  const tookMicros = steps[path[path.length - 1]].endMicros - originMicros;
+  const floor = floorMicros.at(-1) ?? NaN;
+  const widthMicros = originMicros + Math.max(1, tookMicros, floor || 0);
+  /** @type {Scale} */
+  const scale = {
+    x: (micros) => LEFT + ((WIDTH - LEFT - RIGHT) * micros) / widthMicros,
+    y: (step) => TOP + LANE * ((laneOf.get(step.node) ?? 0) + 0.5),
+    bottom: TOP + LANE * lanes.length,
+  };
+  const ratio = floor >= 1000 ? ` · ${(tookMicros / floor).toFixed(2)} × floor` : "";
+  const picture = svg(
+    "svg",
+    {
+      class: "timeline",
+      viewBox: `0 0 ${WIDTH} ${scale.bottom + 4}`,
+      role: "img",
+      "aria-label": "The spans below, drawn on a timeline",
+    },
+    ...drawLanes(lanes, scale),
+    ...drawAxis(widthMicros, scale),
+    ...drawTotals(timeline, scale),
+    ...drawSteps(timeline, scale),
+  );
+  return [
+    html(
+      "p",
+      { class: "summary" },
+      html("strong", {}, time(tookMicros)),
+      " from the request to the last commit · floor ",
+      html("strong", { class: "good" }, Number.isNaN(floor) ? "not measured" : time(floor)),
+      `${ratio} · ${counted(steps.length, "span")} on ${counted(lanes.length, "machine")}`,
+    ),
+    ...(timeline.partial
+      ? [note("This is only a part of the trace: it is too long, or its start is no longer kept.")]
+      : []),
+    html("div", { class: "wide" }, picture),
+    html(
+      "details",
+      {},
+      html("summary", {}, `Spans of trace ${timeline.id}`),
+      html("div", { class: "scroll" }, listSteps(steps)),
+    ),
+  ];
+}
+
+/** @type {(lanes: Step[], scale: Scale) => SVGElement[]} */
+function drawLanes(lanes, { y }) {
+  const regions = [...new Set(lanes.map((lane) => lane.region))];
+  return lanes.flatMap((lane, index) => [
+    ...(regions.indexOf(lane.region) % 2 === 0
+      ? [svg("rect", { class: "band", x: 0, y: y(lane) - LANE / 2, width: WIDTH, height: LANE })]
+      : []),
+    svg("text", { x: 8, y: y(lane) + 4 }, shorten(lane.node)),
+    ...(lanes[index - 1]?.region === lane.region
+      ? []
+      : [svg("text", { class: "note", x: WIDTH - 8, y: y(lane) + 4, "text-anchor": "end" }, lane.region)]),
+  ]);
+}
+
+/** @type {(widthMicros: number, scale: Scale) => SVGElement[]} */
+function drawAxis(widthMicros, { x, bottom }) {
+  const power = 10 ** Math.floor(Math.log10(widthMicros / 10));
+  const tick = power * ([1, 2, 5].find((factor) => widthMicros / (power * factor) <= 10) ?? 10);
+  return Array.from({ length: Math.floor(widthMicros / tick) + 1 }, (_, index) => index * tick).flatMap((micros) => [
+    svg("line", { class: "rule", x1: x(micros), x2: x(micros), y1: 16, y2: bottom }),
+    svg("text", { class: "note", x: x(micros), y: 11, "text-anchor": "middle" }, time(micros)),
+  ]);
+}
+
+/** @type {(timeline: Timeline, scale: Scale) => SVGElement[]} */
+function drawTotals({ steps, path, floorMicros }, { x, y }) {
+  const origin = steps[path[0]].startMicros;
+  const end = steps[path[path.length - 1]].endMicros;
+  const floors = floorMicros.map((micros) => x(origin + micros));
+  const legs = floors.slice(1).map((right, hop) => {
+    const delay = time(floorMicros[hop + 1] - floorMicros[hop]);
+    const title = svg("title", {}, `${steps[path[hop]].node} to ${steps[path[hop + 1]].node}: ${delay} one way`);
+    return svg("rect", { class: "leg", x: floors[hop], y: 42, width: right - floors[hop], height: 12 }, title);
+  });
+  return [
+    svg("text", { x: 8, y: 34 }, "Measured"),
+    svg("rect", { class: "span", x: x(origin), y: 24, width: x(end) - x(origin), height: 11 }),
+    svg("text", { x: 8, y: 52 }, "Floor"),
+    ...legs,
+    svg("polyline", { class: "floor", points: floors.map((at, hop) => `${at},${y(steps[path[hop]])}`).join(" ") }),
+  ];
+}
+
+/** @type {(timeline: Timeline, scale: Scale) => SVGElement[]} */
+function drawSteps({ steps, path }, { x, y }) {
+  const critical = new Set(path);
+  const hops = steps.flatMap((step, index) => {
+    const cause = steps[step.cause];
+    if (!cause || cause.node === step.node) {
+      return [];
+    }
+    const ends = { x1: x(cause.endMicros), y1: y(cause), x2: x(step.startMicros), y2: y(step) };
+    return [svg("line", { class: critical.has(index) ? "hop critical" : "hop", ...ends })];
+  });
+  const bars = steps.map((step) => {
+    const times = `ran for ${time(step.ranMicros)}, committed after ${time(step.endMicros - step.startMicros)}`;
+    const box = {
+      x: x(step.startMicros),
+      y: y(step) - 7,
+      width: Math.max(3, x(step.endMicros) - x(step.startMicros)),
+      height: 14,
+      rx: 2,
+    };
+    const title = svg(
+      "title",
+      {},
+      `${step.vat} ${step.method}: ${times}${step.failure && `, failed with ${step.failure}`}`,
+    );
+    return svg("rect", { class: step.failure ? "span failed" : "span", ...box }, title);
+  });
+  /** @type {Map<string, number>} */
+  const freeFrom = new Map();
+  const labels = steps.flatMap((step) => {
+    const text = shorten(step.method === "request" && step.cause < 0 ? "request" : `${step.vat}.${step.method}`);
+    const left = x(step.endMicros) + 7;
+    if (left < (freeFrom.get(step.node) ?? 0)) {
+      return [];
+    }
+    freeFrom.set(step.node, left + CHAR_WIDTH * text.length);
+    return [svg("text", { class: "label", x: left, y: y(step) + 4 }, text)];
+  });
+  return [...hops, ...bars, ...labels];
+}
+
+/** @param {Step[]} steps */
+function listSteps(steps) {
+  return table(
+    [
+      { title: "Start", value: (step) => step.startMicros, format: time },
+      { title: "Node", value: (step) => step.node },
+      { title: "Vat or session", value: (step) => step.vat },
+      { title: "Method", value: (step) => step.method },
+      { title: "Ran for", value: (step) => step.ranMicros, format: time },
+      { title: "Committed after", value: (step) => step.endMicros - step.startMicros, format: time },
+      { title: "Failure", value: (step) => step.failure, style: () => "failed" },
+    ],
+    steps,
+  );
+}
+
+/** @param {string} text */
+function shorten(text) {
+  return text.length > LABEL_CHARS ? `${text.slice(0, LABEL_CHARS - 1)}…` : text;
+}

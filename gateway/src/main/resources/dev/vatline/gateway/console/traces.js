@@ -1,0 +1,61 @@
+/** @import {Listed, Timeline} from "./api.js" */
+import { ask, describe } from "./api.js";
+import { find, html, note } from "./dom.js";
+import { drawTimeline } from "./timeline.js";
+
+// The trace that is shown is in the address, so that it can be sent to someone.
+export function setUpTraces() {
+  addEventListener("hashchange", showTrace);
+  find("#traces").addEventListener("change", () => open(find("#traces").value));
+  find("#find").addEventListener("submit", (event) => {
+    event.preventDefault();
+    const text = find("#trace-id").value;
+    open(/[0-9a-f]{32}/i.exec(text)?.[0] ?? encodeURIComponent(text));
+  });
+  find("#sample").addEventListener("click", async () => {
+    const text = await ask("sample", "POST").then(
+      () => "The nodes will trace the next few requests that come within a minute. They appear in the list above.",
+      describe,
+    );
+    history.replaceState(null, "", location.pathname);
+    find("#trace").replaceChildren(note(text));
+  });
+}
+
+/** @param {string} id */
+function open(id) {
+  if (location.hash === `#${id}`) {
+    showTrace();
+  } else {
+    location.hash = id;
+  }
+}
+
+export async function listTraces() {
+  /** @type {Listed[]} */
+  const traces = await ask("traces");
+  const list = find("#traces");
+  // A list that changed while it was open would have the wrong one chosen.
+  if (!list.matches(":focus")) {
+    const options = traces.map(({ id, node, startMillis }) =>
+      html("option", { value: id }, `${new Date(startMillis).toLocaleTimeString()} · ${node} · ${id.slice(0, 8)}`),
+    );
+    const prompt = traces.length === 0 ? "No traces yet" : "Recent traces";
+    list.replaceChildren(html("option", { value: "", disabled: "" }, prompt), ...options);
+    list.value = traces.find(({ id }) => location.hash === `#${id}`)?.id ?? "";
+  }
+}
+
+export async function showTrace() {
+  const asked = location.hash;
+  if (asked === "") {
+    return;
+  }
+  find("#trace").replaceChildren(note("Gathering the spans, and timing the network…"));
+  /** @type {Promise<Timeline>} */
+  const timeline = ask(`trace?id=${encodeURIComponent(asked.slice(1))}`);
+  const content = await timeline.then(drawTimeline, (error) => [note(describe(error))]);
+  if (asked === location.hash) {
+    find("#trace").replaceChildren(...content);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.vatline.gateway.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.Backlog;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.telemetry.Vitals;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class NodeMetricsTest {
+    private static final long LARGE = NodeMetrics.NAMED_BACKLOG_BYTES;
+
+    @Test
+    void namesOnlyTheLargestBacklogsThatTheReaderMayKnowOf() {
+        List<Backlog> backlogs = IntStream.range(0, 100)
+                .mapToObj(i -> new Backlog("vat-" + i, 1, LARGE + i, false, false))
+                .toList();
+
+        assertThat(write(backlogs, name -> !name.equals("vat-99"))
+                        .lines()
+                        .filter(line -> line.startsWith("vatline_backlog_bytes")))
+                .hasSize(NodeMetrics.NAMED_BACKLOGS)
+                .startsWith("vatline_backlog_bytes{source=\"vat-98\",to_kernel=\"1\"} " + (LARGE + 98));
+    }
+
+    @Test
+    void aNameStaysOneLabelOfOneSeries() {
+        Backlog odd = new Backlog("a\"} 1\n\\", Backlog.ALL_KERNELS, LARGE, true, false);
+
+        assertThat(write(List.of(odd, odd), _ -> true))
+                .endsWith("\nvatline_backlog_bytes{source=\"a\\\"} 1\\n\\\\\",to_kernel=\"any\"} " + 2 * LARGE + "\n");
+    }
+
+    @Test
+    void bucketsAreCumulativeAndInSeconds() {
+        assertThat(write(List.of(), _ -> true).lines())
+                .contains(
+                        "vatline_commit_duration_seconds_bucket{le=\"0.00025\"} 2",
+                        "vatline_commit_duration_seconds_bucket{le=\"+Inf\"} 16",
+                        "vatline_commit_duration_seconds_sum 1.5",
+                        "vatline_commit_duration_seconds_count 16");
+    }
+
+    private static String write(List<Backlog> backlogs, Predicate<String> mayName) {
+        Vitals vitals = new Vitals(
+                0, 0, 0, 0, Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 1L), 1_500_000, 0, 0);
+        Exposition out = new Exposition();
+        NodeMetrics.write(new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals), mayName, out);
+        return out.toString();
+    }
+}

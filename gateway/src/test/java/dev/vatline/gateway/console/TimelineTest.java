@@ -1,0 +1,59 @@
+package dev.vatline.gateway.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.telemetry.Span;
+import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TimelineTest {
+    private static final ClusterMap MAP = new ClusterMap(
+            "test",
+            1,
+            0,
+            IntStream.range(0, 4)
+                    .mapToObj(id -> new Member(id, "n" + id, "eu", new Address("localhost", 1), Standing.ACTIVE))
+                    .toList(),
+            List.of());
+
+    @Test
+    void thePathOfAContinuationGoesThroughTheCallThatItWaitedFor() {
+        Timeline timeline = Timeline.of(
+                List.of(
+                        span(1, 0, Span.Kind.REQUEST, 0, 0),
+                        span(2, 1, Span.Kind.CALL, 1, 10),
+                        span(3, 2, Span.Kind.CALL, 3, 15),
+                        span(4, 2, Span.Kind.CALL, 2, 50),
+                        span(5, 2, Span.Kind.CONTINUATION, 1, 90)),
+                MAP);
+
+        assertThat(timeline.path()).containsExactly(0, 1, 3, 4);
+        assertThat(timeline.partial()).isFalse();
+        assertThat(timeline.withFloor(Map.of(new Timeline.Leg(0, 1), 16_000L, new Timeline.Leg(1, 2), 76_000L))
+                        .floorMicros())
+                .containsExactly(0L, 8_000L, 46_000L, 84_000L);
+        assertThat(timeline.withFloor(Map.of(new Timeline.Leg(0, 1), 16_000L)).floorMicros())
+                .isEmpty();
+    }
+
+    @Test
+    void aTraceWhoseStartIsGoneSaysSo() {
+        Timeline timeline =
+                Timeline.of(List.of(span(7, 6, Span.Kind.CALL, 1, 0), span(8, 7, Span.Kind.CALL, 1, 2)), MAP);
+
+        assertThat(timeline.partial()).isTrue();
+        assertThat(timeline.withFloor(Map.of()).floorMicros()).containsExactly(0L, 0L);
+    }
+
+    private static Span span(long id, long parent, Span.Kind kind, int node, long startMillis) {
+        return new Span(
+                new TraceId(1, 1), id, parent, kind, node, node, "vat", "method", "", startMillis * 1_000, 10, 1_000);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.vatline.node.telemetry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ExporterTest {
+    private static final Span SPAN =
+            new Span(new TraceId(1, 2), 3, 0, Span.Kind.CALL, 0, 0, "bank", "open", "", 5, 6, 7);
+
+    /** The status of each answer. The collector hangs until there is one. */
+    private final BlockingQueue<Integer> statuses = new LinkedBlockingQueue<>();
+
+    private final BlockingQueue<String> authorizations = new LinkedBlockingQueue<>();
+    private HttpServer collector;
+    private Exporter exporter;
+
+    @BeforeEach
+    void start() throws IOException {
+        collector = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
+                exchange.sendResponseHeaders(statuses.take(), -1);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        });
+        collector.start();
+        exporter = Exporter.start(
+                URI.create("http://localhost:" + collector.getAddress().getPort() + "/"), "Bearer key", Map.of());
+    }
+
+    @AfterEach
+    void stop() {
+        statuses.addAll(Collections.nCopies(100, 200));
+        exporter.close();
+        collector.stop(0);
+    }
+
+    @Test
+    void triesAgainWhenTheCollectorIsBusyButNotWhenItRefuses() throws InterruptedException {
+        statuses.addAll(List.of(503, 200, 400));
+        exporter.offer(SPAN);
+        awaitSettled(1);
+        exporter.offer(SPAN);
+        awaitSettled(2);
+
+        assertThat(List.of(exporter.exported(), exporter.dropped())).containsExactly(1L, 1L);
+        assertThat(authorizations).hasSize(3).containsOnly("Bearer key");
+    }
+
+    @Test
+    void keepsOnlySoManySpansForACollectorThatHangs() throws InterruptedException {
+        exporter.offer(SPAN);
+        authorizations.take();
+        for (int i = 0; i < Exporter.QUEUED_SPANS + 500; i++) {
+            exporter.offer(SPAN);
+        }
+        assertThat(exporter.dropped()).isEqualTo(500);
+
+        statuses.addAll(Collections.nCopies(100, 200));
+        awaitSettled(1 + Exporter.QUEUED_SPANS + 500);
+        assertThat(exporter.exported()).isEqualTo(1 + Exporter.QUEUED_SPANS);
+    }
+
+    private void awaitSettled(int spans) throws InterruptedException {
+        while (exporter.exported() + exporter.dropped() < spans) {
+            Thread.sleep(10);
+        }
+    }
+}

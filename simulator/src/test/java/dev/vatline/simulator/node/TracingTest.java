@@ -1,0 +1,234 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.telemetry.Recorder;
+import dev.vatline.node.telemetry.Span;
+import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.node.telemetry.Tracer;
+import dev.vatline.node.telemetry.Vitals;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TracingTest {
+    private static final TraceId TRACE = new TraceId(-1, 2);
+    private static final long CALLER_SPAN = 0xab;
+    private static final String SAMPLED = "00-" + TRACE + "-00000000000000ab-01";
+
+    interface Hop extends Remote {
+        Promise<Void> link(Hop next);
+
+        Hop next();
+
+        Promise<Integer> count();
+
+        Promise<Integer> askNext();
+
+        Promise<Integer> countDown(int left);
+
+        Promise<Void> refuse();
+    }
+
+    interface HopSteps {
+        Promise<Integer> heard(Promise<Integer> answer);
+    }
+
+    static final class SavedHop extends Durable<HopSteps> implements Hop, HopSteps {
+        private Hop next;
+
+        @Override
+        public Promise<Void> link(Hop next) {
+            this.next = next;
+            return Promise.done();
+        }
+
+        @Override
+        public Hop next() {
+            return next;
+        }
+
+        @Override
+        public Promise<Integer> count() {
+            return Promise.of(1);
+        }
+
+        @Override
+        public Promise<Integer> askNext() {
+            Promise<Integer> answer = next.count();
+            return after(answer).heard(answer);
+        }
+
+        @Override
+        public Promise<Integer> heard(Promise<Integer> answer) {
+            return next.count();
+        }
+
+        @Override
+        public Promise<Integer> countDown(int left) {
+            return left == 0 ? Promise.of(0) : next.countDown(left - 1);
+        }
+
+        @Override
+        public Promise<Void> refuse() {
+            throw new Refusal("no");
+        }
+    }
+
+    private final World world = World.plan().seed(5).start();
+    private final Operator operator = new Operator(world, "east");
+    private final Client client = world.client("east");
+    private final Hop west = create("west", 3);
+    private final Hop south = create("south", 6);
+
+    @BeforeEach
+    void link() {
+        client.await(west.link(south));
+        client.await(south.link(west));
+    }
+
+    @Test
+    void eachStepOfAChainIsTheChildOfTheOneBefore() {
+        client.await(client.traced(
+                SAMPLED, () -> client.together(() -> west.next().next().count())));
+
+        List<Span> spans = spans();
+        assertThat(spans).extracting(Span::method).containsExactly("request", "next", "next", "count");
+        assertThat(spans).extracting(Span::kernel).containsExactly(client.kernel(), 3, 6, 3);
+        assertThat(parents(spans))
+                .containsExactly(
+                        CALLER_SPAN,
+                        spans.get(0).id(),
+                        spans.get(1).id(),
+                        spans.get(2).id());
+    }
+
+    @Test
+    void aContinuationIsTheChildOfTheTurnThatSavedItEvenAfterAPowerCut() {
+        Promise<Integer> result = client.traced(SAMPLED, west::askNext);
+        world.runUntil(() -> world.kernel(3).census().continuations() == 1);
+        world.run(Duration.ofMillis(20));
+        world.leaderOf(3).losePower();
+        client.await(result);
+
+        List<Span> spans = spans();
+        assertThat(spans).extracting(Span::method).containsExactly("request", "count", "heard", "count");
+        assertThat(spans.get(2).kind()).isEqualTo(Span.Kind.CONTINUATION);
+        assertThat(spans.get(2).parent())
+                .isEqualTo(spans.get(1).parent())
+                .isNotIn(CALLER_SPAN, spans.get(0).id());
+        assertThat(spans.get(3).parent()).isEqualTo(spans.get(2).id());
+    }
+
+    @Test
+    void aTurnThatNeverCommitsIsNeverSeen() {
+        SimulatedNode leader = world.leaderOf(3);
+        List<SimulatedNode> followers = world.nodesIn("west").stream()
+                .filter(node -> !node.equals(leader))
+                .toList();
+        long continuations = world.kernel(3).census().continuations();
+        followers.forEach(SimulatedNode::pause);
+        Promise<Integer> result = client.traced(SAMPLED, west::askNext);
+        world.runUntil(() -> world.kernel(3).census().continuations() > continuations);
+        assertThat(spans()).extracting(Span::method).containsExactly("request");
+
+        followers.forEach(SimulatedNode::resume);
+        client.await(result);
+        assertThat(spans()).extracting(Span::method).endsWith("count", "heard", "count");
+    }
+
+    @Test
+    void aFailureIsNamedAndCounted() {
+        assertThatThrownBy(() -> client.await(client.traced(SAMPLED, west::refuse)))
+                .hasMessageContaining("no");
+
+        assertThat(spans().getLast().failure()).isEqualTo("Refusal");
+        assertThat(vitals().failedTurns()).isEqualTo(1);
+    }
+
+    @Test
+    void unsampledCallsAreOnlyCounted() {
+        Vitals before = vitals();
+        client.await(west.countDown(4));
+        client.await(client.traced(SAMPLED.replace("-01", "-00"), () -> west.countDown(4)));
+
+        Vitals after = vitals();
+        assertThat(after.turns() - before.turns()).isEqualTo(10);
+        assertThat(after.requests() - before.requests()).isEqualTo(2);
+        assertThat(after.spans()).isZero();
+    }
+
+    @Test
+    void aTraceDoesNotFollowALoopForEver() {
+        client.await(west.link(west));
+        client.await(client.traced(SAMPLED, () -> west.countDown(Recorder.MAX_DEPTH + 200)));
+
+        assertThat(vitals().spans()).isEqualTo(Recorder.MAX_DEPTH);
+    }
+
+    @Test
+    void aFloodOfSampledCallsIsThinned() {
+        int calls = 3 * Tracer.SPANS_PER_SECOND;
+        client.await(client.traced(
+                        SAMPLED, () -> Stream.generate(west::count).limit(calls).toList())
+                .getLast());
+
+        Vitals vitals = vitals();
+        assertThat(vitals.spans() + vitals.skippedSpans()).isEqualTo(2L * calls);
+        assertThat(vitals.skippedSpans()).isGreaterThanOrEqualTo(2L * Tracer.SPANS_PER_SECOND);
+    }
+
+    @Test
+    void anOperatorCanHaveTheNextRequestsTraced() {
+        operator.ask(new AdminRequest.Sample());
+        for (int call = 0; call < 15; call++) {
+            client.await(west.count());
+        }
+
+        var requests = (AdminReply.Spans) operator.ask(new AdminRequest.ListTraces());
+        assertThat(requests.spans()).extracting(Span::trace).hasSize(10).doesNotHaveDuplicates();
+        assertThat(parents(requests.spans())).containsOnly(0L);
+    }
+
+    @Test
+    void oneNodeTimesItsRoundTripToAnother() {
+        var roundTrip = (AdminReply.RoundTrip) operator.ask(new AdminRequest.Sound(3, 6));
+
+        assertThat(roundTrip.micros()).isBetween(80_000L, 80_100L);
+        assertThat(operator.ask(new AdminRequest.Sound(3, 99))).isInstanceOf(AdminReply.Refused.class);
+    }
+
+    private Hop create(String name, int kernel) {
+        return client.await(
+                client.create(name, Hop.class, Blueprint.of(SavedHop.class).onKernel(kernel)));
+    }
+
+    private List<Span> spans() {
+        return ((AdminReply.Spans) operator.ask(new AdminRequest.ReadTrace(TRACE))).spans();
+    }
+
+    private Vitals vitals() {
+        return operator.status().nodes().stream()
+                .map(NodeReport::vitals)
+                .reduce(Vitals::plus)
+                .orElseThrow();
+    }
+
+    private static List<Long> parents(List<Span> spans) {
+        return spans.stream().map(Span::parent).toList();
+    }
+}
