@@ -37,6 +37,7 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
   await page.getByRole("alert").getByText("token").waitFor();
   await signIn(page);
   await page.getByText("9 of 9 nodes up, 9 of 9 kernels serving").waitFor();
+  await page.getByLabel("A token").waitFor({ state: "hidden" });
   await page.locator(".tile", { hasText: /^Turns a second[1-9]/ }).waitFor();
   await page.locator(".tile", { hasText: /^Commit, median[0-9.]+ m?s/ }).waitFor();
   assert.deepEqual(await page.locator(".region strong").allTextContents(), ["eu", "us", "asia"]);
@@ -51,9 +52,10 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
   await page.getByLabel("Trace id").press("Enter");
   await page.getByText(`Spans of trace ${TRACE}`).waitFor();
   assert.equal(await page.locator(".timeline title", { hasText: /^[a-z]+ (via|referrals): ran/ }).count(), 10);
+  await page.getByLabel("Trace id").blur();
+  await photograph(page, "console");
   const floorMillis = Number.parseFloat(String(await page.locator(".summary .good").textContent()));
   assert.ok(floorMillis >= 400, `ten crossings of 40 ms cannot take ${floorMillis} ms`);
-  await photograph(page, "console");
   isBusy = false;
   await Promise.all(load);
 

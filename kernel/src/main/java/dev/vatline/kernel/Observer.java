@@ -18,8 +18,13 @@ public interface Observer {
         return trace;
     }
 
-    /** Returns the context for the turn's calls, its continuations and the rest of its chain. */
-    default @Nullable Trace turnStarted(@Nullable Trace trace) {
+    /**
+     * Returns the context for the turn's calls, its continuations and the rest of its chain.
+     *
+     * @param via the promises that its call came through, or that its continuation waited for
+     * @param result the promise that its caller has for the result, or {@code Names.NONE}
+     */
+    default @Nullable Trace turnStarted(@Nullable Trace trace, long[] via, long result) {
         return trace;
     }
 

@@ -6,12 +6,10 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -59,7 +57,7 @@ record Timeline(String id, List<Step> steps, List<Integer> path, List<Long> floo
                     span.vat(),
                     span.method(),
                     span.failure(),
-                    cause(spans, parents, steps.size()),
+                    cause(spans, parents[steps.size()], steps.size()),
                     startMicros,
                     span.ranMicros(),
                     startMicros + span.committedMicros()));
@@ -102,28 +100,14 @@ record Timeline(String id, List<Step> steps, List<Integer> path, List<Long> floo
         return new Leg(Math.min(from, to), Math.max(from, to));
     }
 
-    /**
-     * A call follows its parent. A continuation's parent is the turn that saved it, but what it waited for is taken to be
-     * the latest of that turn's offspring that it could have heard from.
-     */
-    private static int cause(List<Span> spans, int[] parents, int index) {
-        Span span = spans.get(index);
-        if (span.kind() != Span.Kind.CONTINUATION || parents[index] == NO_CAUSE) {
-            return parents[index];
-        }
-        int cause = parents[index];
-        Set<Integer> offspring = new HashSet<>(Set.of(cause));
-        for (int other = cause + 1; other < index; other++) {
-            Span earlier = spans.get(other);
-            if (offspring.contains(parents[other])) {
-                offspring.add(other);
-                if (earlier.kernel() == span.kernel()
-                        || earlier.startMicros() + earlier.committedMicros() <= span.startMicros()) {
-                    cause = other;
-                }
+    /** A turn follows its parent, unless it waited on a promise that a later turn decided. */
+    private static int cause(List<Span> spans, int parent, int index) {
+        for (int other = index - 1; other > parent; other--) {
+            if (spans.get(index).via().contains(spans.get(other).result())) {
+                return other;
             }
         }
-        return cause;
+        return parent;
     }
 
     private static List<Integer> path(List<Step> steps) {

@@ -145,7 +145,7 @@ function drawSteps({ steps, path }, { x, y }) {
   /** @type {Map<string, number>} */
   const freeFrom = new Map();
   const labels = steps.flatMap((step) => {
-    const text = shorten(step.method === "request" && step.cause < 0 ? "request" : `${step.vat}.${step.method}`);
+    const text = shorten(step.method === "request" ? "request" : `${step.vat}.${step.method}`);
     const left = x(step.endMicros) + 7;
     if (left < (freeFrom.get(step.node) ?? 0)) {
       return [];

@@ -31,7 +31,7 @@ class TimelineTest {
                         span(2, 1, Span.Kind.CALL, 1, 10),
                         span(3, 2, Span.Kind.CALL, 3, 15),
                         span(4, 2, Span.Kind.CALL, 2, 50),
-                        span(5, 2, Span.Kind.CONTINUATION, 1, 90)),
+                        span(5, 2, Span.Kind.CONTINUATION, 1, 90, 104L)),
                 MAP);
 
         assertThat(timeline.path()).containsExactly(0, 1, 3, 4);
@@ -52,8 +52,33 @@ class TimelineTest {
         assertThat(timeline.withFloor(Map.of()).floorMicros()).containsExactly(0L, 0L);
     }
 
-    private static Span span(long id, long parent, Span.Kind kind, int node, long startMillis) {
+    @Test
+    void aPipelinedCallFollowsTheTurnThatDecidedItsTarget() {
+        List<Span> spans = List.of(
+                span(1, 0, Span.Kind.REQUEST, 0, 0),
+                span(2, 1, Span.Kind.CALL, 1, 10),
+                span(3, 1, Span.Kind.CALL, 2, 20),
+                span(4, 1, Span.Kind.CALL, 3, 30, 102L));
+
+        assertThat(Timeline.of(spans, MAP).path()).containsExactly(0, 1, 3);
+    }
+
+    /** Its result is the promise {@code 100 + id}. */
+    private static Span span(long id, long parent, Span.Kind kind, int node, long startMillis, Long... via) {
         return new Span(
-                new TraceId(1, 1), id, parent, kind, node, node, "vat", "method", "", startMillis * 1_000, 10, 1_000);
+                new TraceId(1, 1),
+                id,
+                parent,
+                kind,
+                node,
+                node,
+                "vat",
+                "method",
+                "",
+                List.of(via),
+                100 + id,
+                startMillis * 1_000,
+                10,
+                1_000);
     }
 }

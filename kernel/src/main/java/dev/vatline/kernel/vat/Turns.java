@@ -62,7 +62,12 @@ final class Turns {
         Actor actor = Actor.ofTurn(
                 vat.id,
                 call.target(),
-                observer.turnStarted(call.context().trace()),
+                observer.turnStarted(
+                        call.context().trace(),
+                        call.via(),
+                        call.reply().watcher() == null
+                                ? Names.NONE
+                                : call.reply().watcher().ticket()),
                 isLast ? call.context().charge() : null);
         Turn turn = new View(vat, actor, message, false, grant).run();
 
@@ -80,7 +85,11 @@ final class Turns {
     }
 
     void resume(Vat vat, Continuation continuation) {
-        Actor actor = Actor.ofTurn(vat.id, continuation.object, observer.turnStarted(continuation.trace), null);
+        Actor actor = Actor.ofTurn(
+                vat.id,
+                continuation.object,
+                observer.turnStarted(continuation.trace, continuation.promises, Names.NONE),
+                null);
         Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
         effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
         pacing.charge(actor);

@@ -17,6 +17,8 @@ final class Batch {
         String vat = "";
         String method = "request";
         String failure = "";
+        List<Long> via = List.of();
+        long result;
         long ranMicros;
 
         Draft(Trace parent, long id, Loop loop) {
@@ -37,6 +39,8 @@ final class Batch {
                     vat,
                     method,
                     failure,
+                    via,
+                    result,
                     startMicros,
                     ranMicros,
                     (nowNanos - startNanos) / 1_000);

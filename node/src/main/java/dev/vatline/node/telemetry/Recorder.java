@@ -8,6 +8,7 @@ import dev.vatline.kernel.turn.Trace;
 import dev.vatline.platform.Loop;
 import dev.vatline.runtime.value.Outcomes;
 import dev.vatline.runtime.value.Values;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times one kernel's work. Like everything else, none of it is seen until its batch has committed. */
@@ -16,6 +17,7 @@ public final class Recorder implements Observer {
     public static final int MAX_DEPTH = 1_000;
 
     private static final int NAME_CHARS = 100;
+    private static final int KEPT_PROMISES = 16;
 
     private final int node;
     private final int kernel;
@@ -47,12 +49,20 @@ public final class Recorder implements Observer {
     }
 
     @Override
-    public @Nullable Trace turnStarted(@Nullable Trace trace) {
+    public @Nullable Trace turnStarted(@Nullable Trace trace, long[] via, long result) {
         if (trace == null || trace.depth() >= MAX_DEPTH) {
             return null;
         }
         running = open(trace);
-        return trace.under(running == null ? trace.parentSpan() : running.id);
+        if (running == null) {
+            return trace.under(trace.parentSpan());
+        }
+        running.via = Arrays.stream(via)
+                .skip(Math.max(0, via.length - KEPT_PROMISES))
+                .boxed()
+                .toList();
+        running.result = result;
+        return trace.under(running.id);
     }
 
     @Override

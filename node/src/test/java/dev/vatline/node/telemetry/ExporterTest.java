@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class ExporterTest {
     private static final Span SPAN =
-            new Span(new TraceId(1, 2), 3, 0, Span.Kind.CALL, 0, 0, "bank", "open", "", 5, 6, 7);
+            new Span(new TraceId(1, 2), 3, 0, Span.Kind.CALL, 0, 0, "bank", "open", "", List.of(), 0, 5, 6, 7);
 
     /** The status of each answer. The collector hangs until there is one. */
     private final BlockingQueue<Integer> statuses = new LinkedBlockingQueue<>();

@@ -118,6 +118,16 @@ class TracingTest {
     }
 
     @Test
+    void aPipelinedCallNamesTheResultThatItWaitedFor() {
+        client.await(client.traced(SAMPLED, () -> west.next().next().count()));
+
+        List<Span> calls =
+                spans().stream().filter(span -> span.kind() == Span.Kind.CALL).toList();
+        assertThat(calls.get(1).via()).contains(calls.get(0).result());
+        assertThat(calls.get(2).via()).contains(calls.get(1).result());
+    }
+
+    @Test
     void aContinuationIsTheChildOfTheTurnThatSavedItEvenAfterAPowerCut() {
         Promise<Integer> result = client.traced(SAMPLED, west::askNext);
         world.runUntil(() -> world.kernel(3).census().continuations() == 1);
@@ -131,6 +141,7 @@ class TracingTest {
         assertThat(spans.get(2).parent())
                 .isEqualTo(spans.get(1).parent())
                 .isNotIn(CALLER_SPAN, spans.get(0).id());
+        assertThat(spans.get(2).via()).containsExactly(spans.get(1).result());
         assertThat(spans.get(3).parent()).isEqualTo(spans.get(2).id());
     }
 
