@@ -1,0 +1,56 @@
+# Metrics, spans and the console
+
+## Spans from a kernel with no clock
+
+A span needs a time and a random id, and the kernel may have neither. It must also not be seen before its turn commits, or a
+failover would show turns that never happened.
+
+Putting finished spans among `seal`'s outputs would have kept the second rule for free. But a turn's calls need its id while it
+runs, and its start needs the clock. So the kernel calls an `Observer` before and after each turn, and takes from it the context to
+pass on. The node's `Recorder` keeps a batch's counts and spans until the commit. An untraced turn pays two calls and an increment.
+Counters belong to the loop, so they do not go back when leadership moves.
+
+Contexts were inherited without end, so one sampled call that started a timer would have been traced for ever. They now carry a depth.
+
+## Finding the path took three tries
+
+The floor is the sum of one-way delays along the critical path, so the console must know what each turn waited for.
+
+1. **Parents, and a guess by time for continuations.** Right for a chain sent as one frame. In the browser test, ten pipelined calls
+   from JavaScript got a floor of 40.5 ms where 400 was the least possible: each call is a request of its own, and so a child of that
+   request, not of the hop before.
+2. **Match a call's `via` with an earlier call's result place.** Still 40.5 ms. A forwarded call gets a hidden place at each hop, and
+   `via` leaves those out.
+3. **Match it with the watcher's ticket.** That is the caller's own name for the result, and it travels through forwarders, chains
+   and tail calls. The floor became 407 ms, against 453 measured. A continuation's promises match in the same way, so the guess went.
+
+A promise that a resolver decides has no such link. The path then falls back on the parent, and the floor comes out too low.
+
+Heartbeats cannot give the delays, since they run only within a replica group. The two nodes time three echoes when a trace is opened,
+and keep the quickest.
+
+## No libraries
+
+The counts already live on their loops, and are in the report that `status` gathers. A metrics registry would be a second copy, and an
+SDK would be loaded by every node. The text format and the one OTLP message take under a hundred lines each. Tests check them with
+`promtool` and with OpenTelemetry's generated classes. Neither library was measured.
+
+The page is plain modules with no build step. It makes elements only from text, and its policy forbids writing markup. At 600 nodes
+it draws a square for each and twenty rows, under 2,000 elements. A screenshot showed what the assertions had missed: the sign-in
+form stayed on the page after signing in.
+
+## Cost
+
+Measured with `./vatline bench calls --kernels 2 --seconds 5 --warm-up 9`, in alternating runs on four cores of a 32-core machine that
+was busy with other work (load 23 to 36). No collector was set, so exporting is not included.
+
+| | Median µs of CPU a call | Range | Runs |
+|---|---|---|---|
+| From vats, the commit before | 27.8 | 23.7 to 29.1 | 6 |
+| From vats, with counting | 25.5 | 19.0 to 30.4 | 6 |
+| `--from client` | 20.2 | 17.3 to 21.8 | 4 |
+| `--from client --trace-one-in 1000` | 22.1 | 17.4 to 22.7 | 4 |
+| `--from client --trace-one-in 1` | 21.6 | 18.6 to 23.2 | 4 |
+
+The noise is larger than any difference, and the build that counts came out ahead, which can only be noise. A quiet machine is needed to
+put a figure on it.
