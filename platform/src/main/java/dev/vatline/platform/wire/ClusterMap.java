@@ -108,18 +108,6 @@ public record ClusterMap(String cluster, long version, int directoryKernels, Lis
         return kernels.stream().map(Seat::region).distinct().toList();
     }
 
-    /**
-     * The kernels of a region that existed when its first did, or when the cluster was founded. This list never changes,
-     * so a session that hashes its name over it always finds the same kernel. Empty for an unknown region.
-     */
-    public List<Seat> sessionKernels(String region) {
-        List<Seat> all =
-                kernels.stream().filter(seat -> seat.region.equals(region)).toList();
-        List<Seat> founding =
-                all.stream().filter(seat -> seat.kernel < directoryKernels).toList();
-        return founding.isEmpty() ? all.stream().limit(1).toList() : founding;
-    }
-
     public void write(Encoder out) {
         out.text(cluster).number(version).number(directoryKernels);
         out.list(nodes, Member::write).list(kernels, Seat::write);

@@ -60,11 +60,6 @@ public final class RemoteMethod {
         return result != null;
     }
 
-    /** A promise's shape or a remote interface's, or null for a one-way method. */
-    public @Nullable Shape resultShape() {
-        return result;
-    }
-
     /** What the caller gets, given the handle of the result. */
     public Object result(Handle handle) {
         return switch (Objects.requireNonNull(result)) {
