@@ -1,6 +1,6 @@
 # The cost of a commit
 
-At the customer's load a node commits about 500 times a second with nothing to batch, so the cost is packets, syncs and
+At the target load a node commits about 500 times a second with nothing to batch, so the cost is packets, syncs and
 wake-ups. Three choices were built both ways. Commit `ced6cdd` has all of them behind the properties `trial.spare`,
 `trial.fixed` and `trial.replay`.
 

@@ -1,7 +1,7 @@
 # Folding the protocol's bookkeeping
 
 **Problem.** Taken literally, the protocol gives every result a place, a count, a watch and a close, and every forwarded call
-another place. The executable model that the design began with sends 266 frames for a ten-hop chain. At the target load
+another place. An early executable model of it sent 266 frames for a ten-hop chain. At the target load
 almost nothing batches, so frames that cannot share a packet cost a packet and a commit each.
 
 **Options.**

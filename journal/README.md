@@ -1,0 +1,60 @@
+# Journal
+
+Each entry is one design decision: the problem, the options with their numbers, the choice, and what failed. Its figures are those
+of the day. The [manual](../README.md) describes the product as it is, and [Performance](../docs/performance.md) has the current figures.
+
+## The kernel
+
+| Entry | Subject |
+|---|---|
+| [Kernel state as rows](kernel-state-as-rows.md) | Why the log holds changes to rows, and followers run no kernel |
+| [Folding](folding.md) | Taking the bookkeeping frames out of a chain |
+| [Weights](weights.md) | Counting references so that a hand-over waits for no one |
+| [Cycles](cycles.md) | Finding promises and calls that wait for themselves, in bounded space |
+| [Overload](overload.md) | Slowing and cutting a source without dropping what was saved |
+| [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
+
+## The log
+
+| Entry | Subject |
+|---|---|
+| [Raft](raft.md) | What MicroRaft does, and what is done around it |
+| [Commit cost](commit-cost.md) | Packets, syncs and wake-ups, with three choices built both ways |
+| [Checkpoints](checkpoints.md) | The overlay, and RocksDB under it |
+| [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks |
+
+## Nodes and the network
+
+| Entry | Subject |
+|---|---|
+| [Kernel driver](kernel-driver.md) | When to seal a batch |
+| [Transport](transport.md) | Netty's loops as the kernels' loops, and the cost of TLS |
+| [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |
+| [Second copies](second-copies.md) | Hiding a lost packet between regions |
+| [Cluster map](cluster-map.md) | One agreed record that no call waits for |
+| [Start time](start-time.md) | What a node's start and idle memory are spent on |
+
+## Programs and clients
+
+| Entry | Subject |
+|---|---|
+| [Values](values.md) | Encoding messages and fields |
+| [Directory](directory.md) | Names, kept by ordinary durable objects |
+| [Isolation](isolation.md) | An allow-list and a meter in the bytecode |
+| [Upgrades](upgrades.md) | Changing a program under its saved objects |
+| [Client](client.md) | Naming results, and noticing a silent node |
+| [Gateway](gateway.md) | Cap'n Web on top of the Java client |
+| [Examples](examples.md) | What the examples and the demo showed |
+
+## Checking and measuring
+
+| Entry | Subject |
+|---|---|
+| [Simulated world](simulated-world.md) | The production code in one thread, under a seed |
+| [Oracle](oracle.md) | A checker that knows only what programs did and saw |
+| [Bugs found by simulation](bugs-found-by-simulation.md) | What the seeds caught |
+| [Mutation testing](mutation-testing.md) | What the kernel's tests would have noticed |
+| [Chaos](chaos.md) | Faults on real processes |
+| [Injected faults](injected-faults.md) | Distance and loss without privileges |
+| [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |
+| [A thousand nodes](thousand-nodes.md) | What grows with the cluster, in the simulator |
