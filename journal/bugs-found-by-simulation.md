@@ -34,3 +34,11 @@ Damage to a checkpoint is noticed only when that block is read, by a kernel or b
 and looked sound, a second node lost its disk, and only then did the first find out. With two of three disks gone the
 kernel rightly stopped and asked for an operator. The fault schedule promises to harm one disk at a time, so it now counts
 hidden damage as harm.
+
+## One that the simulator missed
+
+The [audit](../docs/audit.md) found it on real nodes, in one trial of 2,086. A client's result `q` resolved through a promise `p`
+to an object of a vat that also held `p`. The client gave `q` back to its kernel as soon as it settled, and sent later calls on
+the plain object. They carried no `via`, and arrived before that vat had been told of `p`. The kernel now says whether a result
+came through other promises, and the client keeps those. `OrderTest` has the case. One test had counted such a kept result,
+from its own set-up, against the result that it was about; it now subtracts what was there before.

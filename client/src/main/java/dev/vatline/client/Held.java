@@ -44,7 +44,7 @@ final class Held implements Handle {
     final Claim claim;
     final @Nullable Export export;
 
-    /** Whether anyone else can know its name. A result that is not shared leaves the kernel as soon as it settles. */
+    /** Whether anyone else can know its name, or a promise that it resolved through. A result that is not shared leaves the kernel as soon as it settles. */
     boolean shared = true;
 
     /** The handles for the references of its outcome, in their order. Set before the outcome. */

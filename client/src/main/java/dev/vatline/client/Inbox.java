@@ -89,6 +89,7 @@ final class Inbox {
         promise.claim.request = 0; // The kernel has it, even if it is pacing this client by holding back "saved".
         promise.inside = inside;
         promise.settle(outcome);
+        promise.shared |= told.isThroughOthers();
         if (!promise.shared) {
             holdings.retire(promise.claim);
         }

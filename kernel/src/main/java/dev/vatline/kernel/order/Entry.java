@@ -81,6 +81,11 @@ public final class Entry {
         return outcome;
     }
 
+    /** Whether it has settled to an object by way of promises that other vats may hold. */
+    public boolean isThroughOthers() {
+        return outcome instanceof Outcome.Reference && via.length > (Via.contains(via, handle.name) ? 1 : 0);
+    }
+
     public Roster<Waiter> waiters() {
         return waiters;
     }

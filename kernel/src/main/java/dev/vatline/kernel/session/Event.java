@@ -28,8 +28,10 @@ public sealed interface Event {
      *
      * @param following how many of the next events tell of promises inside this outcome, directly or not. The client
      *     shows the value to its program only after them.
+     * @param isThroughOthers whether it resolved to an object through other promises. The client must then go on sending
+     *     on the promise and not on its value, so that the object's vat is told of those first.
      */
-    record Told(long promise, Outcome outcome, int following) implements Event {}
+    record Told(long promise, Outcome outcome, int following, boolean isThroughOthers) implements Event {}
 
     /**
      * A call on one of the client's objects.
@@ -60,7 +62,7 @@ public sealed interface Event {
             case Published(String label, long object) -> out.tag(1).text(label).name(object);
             case Told told -> {
                 told.outcome.write(out.tag(2).name(told.promise));
-                out.number(told.following);
+                out.number(told.following).flag(told.isThroughOthers);
             }
             case Deliver deliver -> {
                 deliver.message.write(out.tag(3).name(deliver.call).name(deliver.object));
@@ -76,7 +78,7 @@ public sealed interface Event {
         return switch (tag) {
             case 0 -> new Lease(in.number(), in.count());
             case 1 -> new Published(in.text(), in.name());
-            case 2 -> new Told(in.name(), Outcome.read(in), in.count());
+            case 2 -> new Told(in.name(), Outcome.read(in), in.count(), in.flag());
             case 3 -> new Deliver(in.name(), in.name(), Value.read(in), in.count());
             case 4 -> new Collected(in.name());
             case 5 -> new Refused(in.number(), Outcome.readFailure(in));

@@ -51,9 +51,10 @@ final class Events {
         Set<Long> seen = new HashSet<>();
         for (Deque<long[]> pending = new ArrayDeque<>(List.of(references)); !pending.isEmpty(); ) {
             for (long name : pending.poll()) {
-                Outcome outcome = keep(session, name).outcome();
+                Entry entry = keep(session, name);
+                Outcome outcome = entry.outcome();
                 if (outcome != null && seen.add(name)) {
-                    following.add(new Event.Told(name, outcome, 0));
+                    following.add(new Event.Told(name, outcome, 0, entry.isThroughOthers()));
                     pending.add(outcome.references());
                 }
             }

@@ -123,7 +123,7 @@ public final class Scheduler {
             vats.notices.pop(vat.id, vat.notices);
         }
         if (vat.isSession) {
-            sessions.tell(vat.id, promise, outcome);
+            sessions.tell(vat.id, promise, outcome, entry.isThroughOthers());
         } else {
             // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
             boolean leadsHere =

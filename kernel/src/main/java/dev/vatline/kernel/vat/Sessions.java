@@ -161,10 +161,13 @@ final class Sessions {
     }
 
     /** Tells the client of a promise that has settled, if it still holds it. */
-    void tell(long id, long promise, Outcome outcome) {
+    void tell(long id, long promise, Outcome outcome, boolean isThroughOthers) {
         Session session = edit(id);
         if (events.kept(session, promise) > 0) {
-            events.give(session, outcome.references(), following -> new Event.Told(promise, outcome, following));
+            events.give(
+                    session,
+                    outcome.references(),
+                    following -> new Event.Told(promise, outcome, following, isThroughOthers));
         }
     }
 

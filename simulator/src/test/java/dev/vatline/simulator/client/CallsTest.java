@@ -103,12 +103,15 @@ class CallsTest extends ClientTestBase {
 
     @Test
     void aSettledResultLeavesTheKernelAndCanStillBePassed() {
+        world.run(Duration.ofSeconds(1));
+        long settledBefore = world.kernel(client.kernel()).census().settledPromises();
         Promise<Long> result = west.pending();
         client.await(west.decide(7));
         client.await(result);
         world.run(Duration.ofSeconds(1));
         Census census = world.kernel(client.kernel()).census();
-        assertThat(census.settledPromises() + census.promiseEntries()).isZero();
+        assertThat(census.settledPromises()).isEqualTo(settledBefore);
+        assertThat(census.promiseEntries()).isZero();
 
         assertThat(client.await(west.echo(result))).isEqualTo(7);
         Promise<Long> returned = client.await(west.wrap(result)).getFirst();

@@ -257,4 +257,18 @@ class OrderTest extends Scenario {
 
         assertThat(heardBy("B")).containsExactly("was told first");
     }
+
+    @Test
+    void aHolderIsToldBeforeACallOnAResultThatResolvedThroughThePromise() {
+        d.promises("p", b, c);
+        Cut notification = stage.freeze(d, b);
+        d.resolves("p", "B");
+        a.does(turn -> turn.keep("q", turn.get("C").ask(atC -> atC.get("p"))));
+
+        a.does(turn ->
+                turn.get("q").tell(atB -> atB.note(atB.get("p").isSettled() ? "was told first" : "was not told")));
+        stage.mend(notification);
+
+        assertThat(heardBy("B")).containsExactly("was told first");
+    }
 }

@@ -1,0 +1,43 @@
+# The baseline, and the tuning that came before it
+
+The tag `baseline` is commit `fa65619`: the first at which the demo and every test were seen to pass from a clean clone. Two
+earlier commits were tried, `70733da` and `2c49016`, and each failed two tests.
+
+Three runs on a quiet 32-core AMD EPYC virtual machine, with syncs and TLS. Calls and Pekko had the same four cores.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `far` chain p50, ms (floor 440) | 469.5 | 469.6 | 467.2 |
+| `far` chain p99, ms | 492.7 | 490.0 | 485.3 |
+| Later call, ms | 86.5 | 86.3 | 86.1 |
+| Calls a second, one replica | 127,100 | 142,500 | 147,900 |
+| Persistent Pekko, calls a second | 14,800 | 16,300 | 16,000 |
+
+The commands were `bench chain --shape far --warm-up 6 --seconds 8` and `bench calls --warm-up 14 --seconds 5`. Commit `92b99b9`,
+run alternately with it, was no different: 121,600, 147,600 and 140,800 calls a second.
+
+## What the baseline already includes
+
+The first working version made 76,000 to 86,000 calls a second on four cores. These are single runs on one eight-core machine,
+and not alternating ones.
+
+| Change | Calls a second | CPU µs a call |
+|---|---|---|
+| None | 75,600 and 85,600 | 40 and 36 |
+| A cache of objects' small rows, and a table whose slots are their own keys (`dac97b4`) | 150,100 | 19.8 |
+| And one kernel a core on each node, instead of half that | 223,800 | 16.4 |
+
+The profile had shown two things. Reading a hot row of a `Table` went to RocksDB every time once it had been checkpointed, which
+was 13% of all CPU. And `LinkedHashMap` cost about as much again, in cache misses on its node, its key and its neighbours. The
+caller's side of a call costs about three times the callee's, so with half the cores each the callee's sat idle.
+
+## What did not show a gain
+
+- **The serial collector**, with a heap that starts at 16 MiB: 44,200 calls a second against 150,100.
+- **Less inlining**, to shorten the compiler's work, which is still a fifth of all CPU after 20 s: 146,400 against 150,100.
+- **A larger first heap, huge pages, a lower `GCTimeRatio`, Shenandoah.** Each looked up to a third better on another machine,
+  until the unchanged defaults gave 93,100, 93,100 and 130,100 there. None was kept.
+- **Compiling sooner**, for chains at light load: p50 471.8 ms against 470.2.
+
+What is left is flat. With three replicas the largest single item is the hash table of changed rows, at 12%, which each replica
+fills and empties with two short-lived rows for each call.
