@@ -118,8 +118,8 @@ final class Leading implements Leadership, Rows {
     }
 
     @Override
-    public List<byte[]> keys(byte[] from, byte[] to, int limit) {
-        return read(() -> store.scan(from, to, limit, false, true)).stream()
+    public List<byte[]> keys(byte[] from, byte[] to, int limit, boolean descending) {
+        return read(() -> store.scan(from, to, limit, descending, true)).stream()
                 .map(Row::key)
                 .toList();
     }

@@ -19,9 +19,13 @@ public interface Rows {
     /** Up to {@code limit} rows with {@code from <= key < to}, from the lowest key or from the highest. */
     List<Row> scan(byte[] from, byte[] to, int limit, boolean descending);
 
-    /** The keys of an ascending {@link #scan}. A store that has rows on disk should not hold all their values at once. */
+    /** The keys of a {@link #scan}. A store that has rows on disk should not hold all their values at once. */
+    default List<byte[]> keys(byte[] from, byte[] to, int limit, boolean descending) {
+        return scan(from, to, limit, descending).stream().map(Row::key).toList();
+    }
+
     default List<byte[]> keys(byte[] from, byte[] to, int limit) {
-        return scan(from, to, limit, false).stream().map(Row::key).toList();
+        return keys(from, to, limit, false);
     }
 
     /** Writes a key that is known to be absent. If it is deleted before a checkpoint, the checkpoint never sees it. */

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 /** One message for one object, and all that its turn can read. It is valid only during that turn. */
 public interface Delivery {
     /** One saved row of the object. */
-    record SavedRow(byte[] key, Value value) {}
+    record SavedRow(byte[] key, Value value) {
+        public int sizeBytes() {
+            return key.length + value.sizeBytes();
+        }
+    }
 
     String vatName();
 
@@ -37,7 +41,7 @@ public interface Delivery {
     @Nullable
     Value hostRow(byte[] key);
 
-    /** Up to {@code limit} of the object's rows with {@code from <= key < to}, in unsigned byte order. */
+    /** Up to {@code limit} of the object's rows with {@code from <= key < to}, in unsigned byte order. It stops early once their keys and values reach {@link Limits#PAGE_BYTES}. */
     List<SavedRow> rows(byte[] from, byte[] to, int limit, boolean descending);
 
     /** What a promise in the c-list has settled to, or null if the vat has not been told. */

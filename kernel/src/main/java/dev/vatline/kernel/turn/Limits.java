@@ -17,6 +17,9 @@ public final class Limits {
     /** The acts of one turn or one client request. */
     public static final int TURN_ACTS = 100_000;
 
+    /** One read of an object's rows ends with the row that brings it to this size. */
+    public static final int PAGE_BYTES = 4 << 20;
+
     /** A row's key, a session's name, a label or an idempotency key. */
     public static final int KEY_BYTES = 4096;
 

@@ -8,10 +8,13 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Value;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Objects' saved fields and rows. What they mention stays in their vat's c-list. */
@@ -66,6 +69,20 @@ final class Heap {
         return scan(key(owner, from), key(owner, to), limit, descending);
     }
 
+    /** As {@link Delivery#rows}. A row's size is not known until it is read, so they are read one at a time. */
+    List<Delivery.SavedRow> page(long owner, byte[] from, byte[] to, int limit, boolean descending) {
+        List<Delivery.SavedRow> page = new ArrayList<>();
+        long pageBytes = 0;
+        for (byte[] key : store.rows().keys(key(owner, from), key(owner, to), limit, descending)) {
+            page.add(savedRow(key, Objects.requireNonNull(store.rows().get(key))));
+            pageBytes += page.getLast().sizeBytes();
+            if (pageBytes >= Limits.PAGE_BYTES) {
+                break;
+            }
+        }
+        return page;
+    }
+
     /** Saves a row, or deletes it if {@code row} is null. */
     void put(long vat, long owner, byte[] key, @Nullable Value row) {
         Value old = row(owner, key);
@@ -99,10 +116,13 @@ final class Heap {
 
     private List<Delivery.SavedRow> scan(byte[] from, byte[] to, int limit, boolean descending) {
         return store.rows().scan(from, to, limit, descending).stream()
-                .map(row -> new Delivery.SavedRow(
-                        Arrays.copyOfRange(row.key(), PREFIX_BYTES, row.key().length),
-                        Decoder.whole(row.value(), Value::read)))
+                .map(row -> savedRow(row.key(), row.value()))
                 .toList();
+    }
+
+    private static Delivery.SavedRow savedRow(byte[] key, byte[] value) {
+        return new Delivery.SavedRow(
+                Arrays.copyOfRange(key, PREFIX_BYTES, key.length), Decoder.whole(value, Value::read));
     }
 
     private static byte[] key(long owner, byte[] key) {

@@ -179,7 +179,7 @@ final class Turns {
 
         @Override
         public List<SavedRow> rows(byte[] from, byte[] to, int limit, boolean descending) {
-            return heap.rows(object(), from, to, limit, descending);
+            return heap.page(object(), from, to, limit, descending);
         }
 
         @Override

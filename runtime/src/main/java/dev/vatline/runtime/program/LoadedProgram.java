@@ -116,6 +116,9 @@ public final class LoadedProgram implements Code {
 
         private final Map<String, byte[]> metered = new HashMap<>();
 
+        /** What initializers make can stay for good, so all of them share one turn's allowance. */
+        private long initializersBytes;
+
         Loader(Map<String, ClassModel> models) {
             super("vat-program", ClassLoader.getPlatformClassLoader());
             Set<ClassDesc> interfaces = new HashSet<>();
@@ -137,9 +140,13 @@ public final class LoadedProgram implements Code {
         /** All at once and now, because an initializer that was aborted in one vat's turn would fail every vat. */
         Class<?> initialize(String internalName) {
             String name = internalName.replace('/', '.');
-            Meter.current().start();
             try {
-                Class<?> type = Class.forName(name, true, this);
+                Class<?> type = Class.forName(name, false, this);
+                Meter.current().start();
+                Class.forName(name, true, this);
+                long allocatedBytes = Meter.current().allocatedBytes();
+                Meter.current().reserve((double) initializersBytes, Byte.BYTES);
+                initializersBytes += allocatedBytes;
                 Meter.current().throwIfAborted();
                 return type;
             } catch (ClassNotFoundException | Error error) {

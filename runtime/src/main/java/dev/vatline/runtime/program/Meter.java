@@ -173,6 +173,10 @@ public final class Meter {
         }
     }
 
+    long allocatedBytes() {
+        return THREADS.getCurrentThreadAllocatedBytes() - allocatedBeforeBytes;
+    }
+
     void throwIfAborted() {
         if (aborted != null) {
             throw aborted;
@@ -206,7 +210,7 @@ public final class Meter {
     }
 
     private void reserveBytes(double bytes) {
-        if (THREADS.getCurrentThreadAllocatedBytes() - allocatedBeforeBytes + bytes > MAX_ALLOCATED_BYTES) {
+        if (allocatedBytes() + bytes > MAX_ALLOCATED_BYTES) {
             throw abort("it allocated more than " + (MAX_ALLOCATED_BYTES >> 20) + " MiB");
         }
     }

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class RowTable<K, V> implements Table<K, V> {
     static final int MAX_PAGE_ROWS = 10_000;
 
-    /** A page ends early once it has this much. */
-    static final int PAGE_BYTES = 4 << 20;
-
     private static final byte[] LOWEST = {KeyCodec.START};
     private static final byte[] PAST_HIGHEST = {KeyCodec.START + 1};
 
@@ -123,10 +120,12 @@ public final class RowTable<K, V> implements Table<K, V> {
         Cursor rest = cursor;
         long pageBytes = 0;
         Delivery.SavedRow row = scan.next(limit + 1);
-        for (; row != null && rows.size() < limit && pageBytes < PAGE_BYTES; row = scan.next(limit + 1 - rows.size())) {
+        for (;
+                row != null && rows.size() < limit && pageBytes < Limits.PAGE_BYTES;
+                row = scan.next(limit + 1 - rows.size())) {
             byte[] whole = row.key();
             rows.add(new Row<>(key(whole, name.length), value(row.value())));
-            pageBytes += whole.length + row.value().sizeBytes();
+            pageBytes += row.sizeBytes();
             rest = cursor.descending()
                     ? new Cursor(cursor.from(), Arrays.copyOfRange(whole, name.length, whole.length), true)
                     : new Cursor(Arrays.copyOfRange(whole, name.length, whole.length + 1), cursor.to(), false);

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Value;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -80,7 +81,9 @@ final class Scan {
         }
         List<Delivery.SavedRow> rows = source.rows(from, to, count, descending);
         fetched.addAll(rows);
-        if (rows.size() < count) {
+        long fetchedBytes =
+                rows.stream().mapToLong(Delivery.SavedRow::sizeBytes).sum();
+        if (rows.size() < count && fetchedBytes < Limits.PAGE_BYTES) {
             source = null;
             return;
         }
@@ -90,10 +93,8 @@ final class Scan {
         } else {
             from = Arrays.copyOf(last, last.length + 1);
         }
-        int largestBytes = rows.stream()
-                .mapToInt(row -> row.key().length + row.value().sizeBytes())
-                .max()
-                .orElseThrow();
-        batchRows = Math.clamp(RowTable.PAGE_BYTES / largestBytes, 1, batchRows * BATCH_GROWTH);
+        int largestBytes =
+                rows.stream().mapToInt(Delivery.SavedRow::sizeBytes).max().orElseThrow();
+        batchRows = Math.clamp(Limits.PAGE_BYTES / largestBytes, 1, batchRows * BATCH_GROWTH);
     }
 }

@@ -11,6 +11,8 @@ import dev.vatline.runtime.vat.TurnScope;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -130,6 +132,15 @@ class IsolationTest {
                 "if (count > 0) throw new Endless();",
                 "static class Endless extends RuntimeException { public String getMessage() { while (true) {} } }"));
         assertThatThrownBy(() -> bench.ask(bench.create("app.App"), "run")).hasMessageContaining("TurnAborted");
+    }
+
+    @Test
+    void allInitializersShareOneAllowance() {
+        String classes = IntStream.range(0, 20)
+                .mapToObj("static class C%d { static final String S = \"x\".repeat(10_000_000); }"::formatted)
+                .collect(Collectors.joining());
+        assertThatThrownBy(() -> LoadedProgram.load(program("", classes)))
+                .hasMessageContainingAll("cannot be initialized", "it allocated more than");
     }
 
     @Test
