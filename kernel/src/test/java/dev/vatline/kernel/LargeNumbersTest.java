@@ -12,6 +12,7 @@ import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -153,6 +154,39 @@ class LargeNumbersTest {
         assertThat(errorOf(client.await(first))).isEqualTo("PathTooLong");
         assertThat(errorOf(client.await(result))).isEqualTo("PathTooLong");
         assertThat(script.seen).isEmpty();
+    }
+
+    @Test
+    void aLongPathMadeInOneTurnIsWalkedBetweenABystandersTurns() {
+        long bystander = script.vat("bystander", 0);
+        List<Long> framesStillToDo = new ArrayList<>();
+        script.on("chain", play -> {
+            Act.MakePromise last = play.makePromise();
+            for (int made = 1; made < Limits.PATH_PROMISES + 2; made++) {
+                Act.MakePromise next = play.makePromise();
+                play.act(new Act.Resolve(last.resolver(), new Outcome.Reference(next.promise())));
+                last = next;
+            }
+            play.tell(play.argument(0), "look");
+        });
+        script.on("look", play -> {
+            framesStillToDo.add(script.kernel(0).census().heldFrames());
+            if (framesStillToDo.getLast() > 0) {
+                play.tell(play.self(), "look");
+            }
+        });
+        client.tell(ann, "chain", bystander);
+        script.settle();
+
+        assertThat(framesStillToDo.getFirst())
+                .as("put off at the bystander's first turn")
+                .isGreaterThan(4000);
+        assertThat(framesStillToDo.getLast()).isZero();
+        int longestWait = IntStream.range(1, framesStillToDo.size())
+                .map(i -> (int) (framesStillToDo.get(i - 1) - framesStillToDo.get(i)))
+                .max()
+                .orElseThrow();
+        assertThat(longestWait).as("frames done between two of its turns").isLessThanOrEqualTo(4);
     }
 
     @Test
