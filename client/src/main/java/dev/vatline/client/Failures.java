@@ -21,6 +21,14 @@ final class Failures {
 
     private Failures() {}
 
+    static Outcome.Failure lostHistory(long confirmedRequest, long savedRequest) {
+        return unknown(
+                "SessionEnded",
+                "the kernel has lost history, as when its disk is restored from an older copy: it had saved this"
+                        + " session's requests up to %d, and now has them only up to %d"
+                                .formatted(confirmedRequest, savedRequest));
+    }
+
     static Outcome.Failure notRun(String type, String message) {
         return new Outcome.Failure(Certainty.NOT_RUN, type, message, ORIGIN);
     }

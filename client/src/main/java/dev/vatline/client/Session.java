@@ -117,7 +117,7 @@ final class Session implements Line.Owner {
         var _ = deliveries.stop();
         scope.intake.close(reason);
         unbound.addAll(scope.intake.take());
-        lostWork = scope.intake.hasUnsaved();
+        lostWork |= scope.intake.hasUnsaved();
         scope.holdings.breakAll(reason);
         outbox.end(reason);
         for (Work work : unbound) {
@@ -164,6 +164,12 @@ final class Session implements Line.Owner {
     private void handle(List<ToClient> messages) {
         for (ToClient message : messages) {
             switch (message) {
+                case ToClient.Attached(long savedRequest)
+                when savedRequest < outbox.savedRequest() -> {
+                    lostWork = true;
+                    end(Failures.lostHistory(outbox.savedRequest(), savedRequest));
+                    return;
+                }
                 case ToClient.Attached(long savedRequest) -> {
                     resuming = true;
                     attached = true;

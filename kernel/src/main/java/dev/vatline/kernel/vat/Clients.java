@@ -152,7 +152,7 @@ public final class Clients {
         }
         session = session == null ? sessions.add(attachment.principal, attach) : session;
         if (returns && attach.eventsSeen() > session.events.tail()) {
-            end(attachment, "the client has seen events that its kernel has no record of");
+            end(attachment, "the kernel has lost history: the client has seen events that it has no record of");
             return;
         }
         Attachment earlier = sessions.attachment(session.id);
