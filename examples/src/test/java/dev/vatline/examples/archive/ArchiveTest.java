@@ -26,8 +26,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveTest {
     private static final int PAYMENTS = 20;
@@ -82,9 +82,13 @@ class ArchiveTest {
     }
 
     private void takePayments() {
+        takePayments(10);
+    }
+
+    private void takePayments(long gapMillis) {
         for (int number = 1; number <= PAYMENTS; number++) {
             long cents = number;
-            world.after(Duration.ofMillis(10L * number), () -> till.take("ann", cents));
+            world.after(Duration.ofMillis(gapMillis * number), () -> till.take("ann", cents));
         }
     }
 
@@ -154,18 +158,18 @@ class ArchiveTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aNodeDiesAtAnyWrite(boolean hasTheTill) {
+    @CsvSource({"true, 10, 4", "false, 10, 4", "true, 0, 1", "false, 0, 1"})
+    void aNodeDiesAtAnyWrite(boolean hasTheTill, long gapMillis, int fewestWrites) {
         int crashes = Crashes.atEveryWrite(write -> {
             start(write);
             Crashes crash = Crashes.atWrite(
                     world, hasTheTill ? Crashes.WEST : archivist.client().kernel(), write);
-            takePayments();
+            takePayments(gapMillis);
             assertOneRowForEachPaymentInOrder();
             assertThat(inserts).as("a living client runs each call once").isEqualTo(PAYMENTS);
             return crash;
         });
-        assertThat(crashes).isGreaterThan(3);
+        assertThat(crashes).isGreaterThanOrEqualTo(fewestWrites);
     }
 
     static LongStream seeds() {

@@ -126,6 +126,48 @@ final class GateTest {
         group.checkEveryReplica();
     }
 
+    /** A founder that has not joined yet has an empty disk too, so this may need an operator. It must lose nothing. */
+    @Test
+    void aDiskLostBeforeEveryFounderHasJoinedLosesNoCommit() {
+        int overrides = 0;
+        for (int micros = 0; micros < 6000; micros += 100) {
+            for (int victim = 0; victim < 2; victim++) {
+                Group young = new Group(micros, 3, 3, LogTuning.TINY);
+                young.machines.forEach(Machine::start);
+                young.timeline.runUntil(micros * 1000L);
+                young.isolate(2);
+                young.run(3000);
+                if (young.leader() != null) {
+                    young.commit(5);
+                    overrides += recoverFromTheLossOf(young, victim) ? 1 : 0;
+                }
+            }
+        }
+        assertThat(overrides).as("runs that met two empty disks").isPositive();
+    }
+
+    /** Returns whether it took an override. The ledger accepts no loss either way. */
+    private static boolean recoverFromTheLossOf(Group young, int victim) {
+        Machine survivor = young.machine(1 - victim);
+        survivor.kill();
+        young.machine(victim).destroy();
+        young.blocked.clear();
+        young.machine(victim).start();
+        young.run(10_000);
+        assertThat(young.leader()).as("a leader without the only copy").isNull();
+        survivor.start();
+        young.run(10_000);
+        boolean needsOperator = young.leader() == null;
+        if (needsOperator) {
+            young.machines.forEach(machine -> {
+                var _ = machine.replica.overrideGate();
+            });
+        }
+        young.awaitHealth();
+        young.checkEveryReplica();
+        return needsOperator;
+    }
+
     private void commitWithoutThird() {
         group.isolate(third.id);
         group.commit(5);

@@ -68,11 +68,25 @@ final class MembersTest {
         group.duplication = 0.05;
         group.machine(2).start();
         commitUntil(group, 20, () -> group.machine(2).status().checkpointIndex() > 300);
-        // This link carries less than is being written, so no follower could keep up until it mends.
-        group.loss = 0;
         commitUntilHealthy(group, 20);
         assertThat(group.largestPacket).isLessThan(3L * LogTuning.TINY.partBytes());
         group.checkEveryReplica();
+    }
+
+    @Test
+    void aReplicaIsRebuiltWhileEveryLinkStaysLossy() {
+        for (int seed = 1; seed <= 5; seed++) {
+            Group group = Group.started(seed, 3, LogTuning.TINY);
+            group.ledger.valueBytes = 4000;
+            group.machine(2).destroy();
+            group.commit(300);
+            group.loss = 0.05;
+            group.duplication = 0.05;
+            group.machine(2).start();
+            commitUntil(group, 1000, () -> group.machine(2).status().checkpointIndex() > 300);
+            group.awaitHealth();
+            group.checkEveryReplica();
+        }
     }
 
     @Test
