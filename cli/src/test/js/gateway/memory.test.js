@@ -8,7 +8,7 @@ test("results that are never awaited are forgotten, and references are not", asy
   const vats = session(t);
   const play = vats.lookup("play-0").fresh();
   const first = play.bytes(1 << 20);
-  for (const _ of range(48)) {
+  for (const _ of range(300)) {
     play.bytes(1 << 20);
   }
   const last = play.bytes(3);
@@ -21,7 +21,7 @@ test("results wait in the cluster for a caller who is slow to read", async (t) =
   const socket = openSocket();
   const play = await session(t, socket).lookup("play-0").fresh();
   const flow = /** @type {import("ws").WebSocket} */ (/** @type {unknown} */ (socket));
-  const sizes = range(48).map(() => play.bytes(1 << 20).then((/** @type {Uint8Array} */ bytes) => bytes.length));
+  const sizes = range(150).map(() => play.bytes(1 << 20).then((/** @type {Uint8Array} */ bytes) => bytes.length));
   flow.pause();
   await new Promise((resolve) => setTimeout(resolve, 1500));
   flow.resume();

@@ -1,0 +1,46 @@
+# Fault tests that were changed
+
+A failing fault test is a reason to fix the system. Where its author blamed the test, someone else checked the change. Where
+it could be done, the old form was run again on the product as it is.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| The lossy snapshot test mended its link before it demanded a healthy group | With the loss left on, it passes | **Loosened, and restored** |
+| The same test loses packets only on the receiver's links | It allows a commit 20 ms, which a lost packet between the other two cannot be held to | Right, but it left a gap. A second test now rebuilds a replica with 5% loss on every link |
+| The log's random runs harm a disk only once every founder has joined | Without that rule, 3 of 1,500 seeds fail. All three stop at the gate with two empty disks, and none loses a commit | Right: unavailable, and safe. It now has a test of its own, below |
+| The fault schedule counts unread damage to a checkpoint as a harmed disk | The old schedule harmed two disks of three at once, and the kernel refused to serve. A scrub reads the checkpoint after each start, so the damage does not stay hidden | Right. Read, not run again |
+| Case 3 freezes different links | It asserts both that the race took place and the order of all six calls | As strict as its description. The earlier form was never committed |
+| Case 29 freezes the sender's link | The old form passed with the splice taken out. The new one asserts that the splice is there | Stricter |
+| Case 24 crashes in three ways, and the client dies too | A client that lives sends again, so "neither" could never be seen. Both outcomes must now occur, and a confirmed payment must be whole | Stricter. The earlier form was never committed |
+| The overload cases flood with 750 calls, up from 500 | At 500, cases 27 and 28 fail only in the layout that restarts after each action, which adds 3 s. The flood is over before its rate is measured | Right. The limits on the rate are the same, and the load is larger |
+| The scenarios use short logs | Case 20 weighs the heap, and simulated disks are in the heap. It also demands equal tables and row counts | Right |
+| `ScaleTest` subtracts one directory turn for each vat that a client creates | That turn is on the client's own kernel wherever the name lives. The factor of two is the same | Right for the directory. A kernel with a busy client does carry that turn |
+| A node that cannot reach the map's leader refuses an unknown token as retryable | This changed the product. The token may be newer than the node's map. Nobody is let in, and `AccessTest` still demands a final refusal from a node that can ask | Right |
+| The archive's crash sweep sends its payments 10 ms apart | That gives more writes to crash at, but no longer a crash in one large batch | **Narrowed.** It now runs both ways |
+| `aLongLoopOfStepsAnswersItsCaller` failed, and then passed | The test and the simulator's guard are unchanged. It fails just before 5a84fde and passes there. The driver had been spinning while it waited to gather a batch that was full | The product was fixed |
+
+## A disk lost during the founding
+
+A founder that has not joined yet has an empty disk, and cannot be told from one that was wiped. If another disk is lost
+then, two of three are empty, and the group waits for an operator. `GateTest` cuts the third founder off at every 100 µs of the
+founding, commits, and destroys either of the other two. No leader may appear while the only copy is away. Once that copy is
+back and the gate is overridden, every commit must be there.
+
+## The rest of the history
+
+The commits that removed lines from a test were listed, and the changes to fault tests among them were read. Most tighten a
+limit or add a fault. These two needed thought.
+
+| Change | Verdict |
+|---|---|
+| `changesOfMembershipSurviveFaults` took four layouts, a fourth seed and hastier tuning | Stricter |
+| The gateway's memory tests asked for 48 MiB, down from 300 and 150 | **Loosened, and restored.** The first no longer asked for more than the node's heap. Both pass at the old sizes |
+
+## Two tests that were missing
+
+**A long path made in one turn.** One turn makes 4,098 promises and resolves each to the next. A bystander must get turns
+all through the walk. With `Gate.postpone` never called, its first turn comes after the whole walk, and the test fails. The walk
+itself still took about 15 s on a busy machine, since each place probes the rest of the path.
+
+**A single replica that goes back in time.** The client used to send on, and ended with "request 4 came after 2", which names no
+cause. It now compares what the kernel has with what it was told had been saved, and says that history was lost.
