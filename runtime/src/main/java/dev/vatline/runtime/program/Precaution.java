@@ -71,7 +71,8 @@ record Precaution(String forecast, List<Integer> operands) {
                 types.contains(CD_float)
                         ? one("loadFactor", 1)
                         : types.contains(CD_int) ? List.of() : one("compare", 0);
-            case "Set.copyOf" -> one("compare", 0);
+            case "Set.copyOf", "Predicate.isEqual" -> one("compare", 0);
+            case "Collections.replaceAll" -> one("compare", 1);
             // These hash their keys, and print one that is repeated.
             case "Set.of", "Map.ofEntries" -> each("print", IntStream.rangeClosed(0, last));
             case "Map.of" -> each("print", IntStream.rangeClosed(0, last).filter(index -> index % 2 == 0));

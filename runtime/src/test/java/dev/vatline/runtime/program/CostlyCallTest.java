@@ -22,7 +22,7 @@ class CostlyCallTest {
             static List<Integer> numbers(int from) { return IntStream.range(from, from + 200_000).boxed().toList(); }
             static List<Object> shared() {
                 List<Object> list = List.of();
-                for (int i = 0; i < 8; i++) list = Collections.nCopies(100, list);
+                for (int i = 0; i < 60; i++) list = List.of(list, list);
                 return list;
             }
             static List<Object> cycle() { List<Object> list = new ArrayList<>(); list.add(List.of(list)); return list; }
@@ -71,6 +71,8 @@ class CostlyCallTest {
             allocated   | new SplittableRandom(1).splits().toArray();
             comparisons | new ArrayList<>(Collections.nCopies(100_000, big())).equals(wide());
             comparisons | "İ".repeat(1_000_000).toLowerCase(Locale.ROOT);
+            undone      | Predicate.isEqual(shared()).test(shared());
+            undone      | Collections.replaceAll(new ArrayList<>(shared()), shared().getFirst(), 1);
             nested      | cycle().hashCode();
             stack       | Function<Object, Object> f = Function.identity(); for (int i = 0; i < 200_000; i++) f = f.andThen(Function.identity()); try { f.apply(1); } catch (Throwable ignored) {}
             stack       | "ab".repeat(200_000).matches("(a|b)*");
