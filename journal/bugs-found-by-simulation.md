@@ -10,7 +10,7 @@ tests or by a test of its own.
 | Kernel spins | One step never returned. Seed 761 on bare kernels | A promise was resolved to data that led back to it, so its place watched itself. That watch waited for a later step, while newer watches were answered at once, and each answer started another | New watches queue behind those that are waiting |
 | Cycles leak | A place was left at rest, in 189 of 3,000 seeds | A place that is resolved to a promise sends a probe to find a cycle, unless it has a watch to send on. That watch could be cancelled before it left | Cancelling a resolved place's last watch sends the probe |
 | A client's calls swap | A call on a settled result was overtaken by the next call on its value. Seed 134 on whole clusters | To pass a result that has retired, the client makes a new promise and resolves it in one request. The client took promise and value for one reference at once, and the kernel only when its inbox got that far | The kernel settles such a promise within the request |
-| Late resolution | A client got a call through a promise before it heard of the promise, in 8 of 4,000 seeds. This never left the working copy | The fix above queued the news behind mail that was already in the inbox | That news goes first |
+| Late resolution | A client got a call through a promise before it heard of the promise, in 8 of 4,000 seeds. It was caught before it was committed | The fix above queued the news behind mail that was already in the inbox | That news goes first |
 | A promise never breaks | A vat waited for ever, in 9 of 20,000 seeds | A call to an object of a dead client was refused by its successor, which kept the call's references until a garbage collection. One was a resolver | The successor releases them at once |
 
 Writing the model of a client takeover also showed that the successor answered such calls with "did not run", though its

@@ -1,6 +1,6 @@
 # What the examples and the demo showed
 
-All figures are from a 32-core machine that was running other builds, at load averages of 13 to 70. Compare them only
+All figures are from a 32-core machine that was busy with other work, at load averages of 13 to 70. Compare them only
 with their neighbours.
 
 ## A long job starved the payments beside it

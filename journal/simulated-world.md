@@ -56,7 +56,8 @@ without that, and 9,571 further storms passed. `LongStormTest` is a run of this 
 
 ## Can the scenarios fail?
 
-Each rule was taken out of the kernel by hand, and the order, crash and overload scenarios were run.
+Each rule was taken out of the kernel by hand, and the order, crash and overload scenarios were run. A case's number begins
+the names of its [tests](../simulator/src/test/java/dev/vatline/simulator/scenario).
 
 | Without | Cases that fail |
 |---|---|
