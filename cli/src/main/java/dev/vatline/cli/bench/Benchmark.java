@@ -1,6 +1,7 @@
 package dev.vatline.cli.bench;
 
 import dev.vatline.bench.load.Figures;
+import dev.vatline.cli.Usage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -9,7 +10,6 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** What all benchmarks share. Figures go to standard output, and progress to standard error. */
@@ -57,8 +57,6 @@ abstract class Benchmark implements Callable<Integer> {
     }
 
     final void require(boolean holds, String otherwise) {
-        if (!holds) {
-            throw new ParameterException(spec.commandLine(), otherwise);
-        }
+        Usage.require(spec, holds, otherwise);
     }
 }

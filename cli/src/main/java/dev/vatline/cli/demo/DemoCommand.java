@@ -1,5 +1,6 @@
 package dev.vatline.cli.demo;
 
+import dev.vatline.cli.Usage;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
@@ -9,7 +10,6 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code vatline demo}. */
@@ -29,9 +29,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        if (chains < 1 || chains > MOST_CHAINS) {
-            throw new ParameterException(command.commandLine(), "--chains must be from 1 to " + MOST_CHAINS);
-        }
+        Usage.require(command, chains >= 1 && chains <= MOST_CHAINS, "--chains must be from 1 to " + MOST_CHAINS);
         Narrator narrator = new Narrator(command.commandLine().getOut());
         narrator.chapter("A cluster");
         narrator.say("Starting %d node processes, with TLS, real disks and three replicas of everything...", NODES);

@@ -1,6 +1,7 @@
 package dev.vatline.cli.sim;
 
 import dev.vatline.cli.Json;
+import dev.vatline.cli.Usage;
 import dev.vatline.oracle.Story;
 import dev.vatline.simulator.random.RandomRun;
 import dev.vatline.simulator.random.Setting;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code vatline sim}. */
@@ -57,10 +57,11 @@ public final class SimCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        require(runs >= 1, "--runs must be at least 1");
-        require(threads >= 1 && threads <= 1024, "--threads must be from 1 to 1024");
-        require(nodes == null || (nodes >= 1 && nodes <= MOST_NODES), "--nodes must be from 1 to " + MOST_NODES);
-        require(!story || runs == 1, "--story needs --runs 1");
+        Usage.require(spec, runs >= 1, "--runs must be at least 1");
+        Usage.require(spec, threads >= 1 && threads <= 1024, "--threads must be from 1 to 1024");
+        Usage.require(
+                spec, nodes == null || (nodes >= 1 && nodes <= MOST_NODES), "--nodes must be from 1 to " + MOST_NODES);
+        Usage.require(spec, !story || runs == 1, "--story needs --runs 1");
         // Simulated nodes complain of every fault, and their lines could not be told apart.
         System.setProperty("org.slf4j.simpleLogger.log.dev.vatline", "off");
         System.setProperty("org.slf4j.simpleLogger.log.io.microraft", "off");
@@ -96,12 +97,6 @@ public final class SimCommand implements Callable<Integer> {
             spec.commandLine()
                     .getErr()
                     .println(tally + (tally.failures() == 0 ? "" : ", in seeds " + tally.failedSeeds()));
-        }
-    }
-
-    private void require(boolean holds, String message) {
-        if (!holds) {
-            throw new ParameterException(spec.commandLine(), message);
         }
     }
 }
