@@ -28,4 +28,16 @@
       <artifactId>jackson-dataformat-cbor</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- As on a small node, so that a guard which acts too late fails the tests. -->
+          <argLine>-Xmx256m -XX:+ExitOnOutOfMemoryError</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
