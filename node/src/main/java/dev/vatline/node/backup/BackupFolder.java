@@ -86,11 +86,19 @@ final class BackupFolder {
         }
     }
 
-    static void syncAndClose(Path file, FileChannel channel) {
-        try (channel) {
+    static void sync(Path file, FileChannel channel) {
+        try {
             channel.force(true);
         } catch (IOException e) {
             throw new BackupException("cannot sync " + file, e);
+        }
+    }
+
+    static void syncAndClose(Path file, FileChannel channel) {
+        try (channel) {
+            sync(file, channel);
+        } catch (IOException e) {
+            throw new BackupException("cannot close " + file, e);
         }
     }
 

@@ -25,6 +25,9 @@ import java.util.zip.CRC32C;
 public record KernelFile(long bytes, long rows, String digest) {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
+    /** One sync of gigabytes would hold up the commits of any node that shares the disk. */
+    private static final int SYNC_BYTES = 4 << 20;
+
     /** Writes a new one. */
     static final class Writer {
         private final Path path;
@@ -32,6 +35,7 @@ public record KernelFile(long bytes, long rows, String digest) {
         private final MessageDigest digest = newDigest();
         private long bytes;
         private long rows;
+        private long syncedBytes;
 
         Writer(Path path, FileChannel channel) {
             this.path = path;
@@ -47,6 +51,10 @@ public record KernelFile(long bytes, long rows, String digest) {
             BackupFolder.write(path, channel, frame);
             rows += part.rows().size();
             bytes += frame.limit();
+            if (bytes - syncedBytes >= SYNC_BYTES) {
+                syncedBytes = bytes;
+                BackupFolder.sync(path, channel);
+            }
             return frame.limit();
         }
 

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.log.LogTuning;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminLine;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.KernelFile;
@@ -15,6 +19,7 @@ import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulationFailure;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +28,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,13 +54,14 @@ class CutTest {
     void aBackupAmongFaultsIsRightOrAbsent(long seed) {
         World world = plan(seed).start();
         new Market(world);
-        List<Restore> taken = new ArrayList<>(List.of(Backups.take(world, folder.resolve("calm"))));
+        AdminClient operator = world.operator("east");
+        List<Restore> taken = new ArrayList<>(List.of(takeUnevenly(world, operator, folder.resolve("calm"))));
         world.injectFaults(EnumSet.allOf(Fault.class), Duration.ofMillis(1500));
         for (int attempt = 0; attempt < BACKUPS; attempt++) {
             Path path = folder.resolve("attempt-" + attempt);
             world.run(Duration.ofMillis(world.random().nextInt(1000)));
             try {
-                taken.add(Backups.take(world, path));
+                taken.add(takeUnevenly(world, operator, path));
             } catch (BackupException e) {
                 assertThat(e).hasMessageStartingWith("no backup was made: ");
                 assertThat(path).isEmptyDirectory();
@@ -121,25 +129,33 @@ class CutTest {
     /** Its successor does not stamp packets, and it does not know that it has one. */
     @Test
     void aLeaderThatIsCutOffFromItsFollowersCannotConfirm() {
-        World world = plan(1).start();
+        World world = World.plan().regions("east").start();
         SimulatedNode leader = world.leaderOf(1);
         world.settle();
-        Backup.Waiter waiter = reply -> {
-            AdminReply answer = world.await(reply);
-            if (answer instanceof AdminReply.Reports) {
-                world.network()
-                        .partition(
-                                List.of(leader.host()),
-                                world.nodes().stream()
-                                        .filter(node -> !node.equals(leader))
-                                        .map(SimulatedNode::host)
-                                        .toList());
-            }
-            return answer;
-        };
+        AdminLine line = world.operator("east").open(Host.addressOf(leader.name()));
+        Function<Step, AdminReply> ask = step -> world.await(line.ask(new AdminRequest.Copy(1, 7, step)));
+        world.network()
+                .partition(
+                        List.of(leader.host()),
+                        world.nodes().stream()
+                                .filter(node -> !node.equals(leader))
+                                .map(SimulatedNode::host)
+                                .toList());
 
-        assertThatThrownBy(() -> Backup.take(world.operator("east"), waiter, folder, 1, world.now(), (_, _, _) -> {}))
-                .hasMessageContaining("kernel 1 on east-1: its leader has changed");
+        assertThat(ask.apply(Step.PREPARE)).isInstanceOf(AdminReply.Done.class);
+        assertThat(ask.apply(Step.CUT)).isInstanceOf(AdminReply.Done.class);
+        assertThat(ask.apply(Step.READ)).isInstanceOf(AdminReply.Refused.class);
+        assertThat(ask.apply(Step.CONFIRM)).isEqualTo(new AdminReply.Refused("its leader has changed or stopped"));
+    }
+
+    /** With even delays, the request to cut would always outrun the packets of kernels that have cut. */
+    private static Restore takeUnevenly(World world, AdminClient operator, Path path) {
+        SplittableRandom random = world.random();
+        for (SimulatedNode node : world.nodes()) {
+            world.network()
+                    .setDelay(world.network().host("operator-0"), node.host(), Duration.ofMillis(random.nextInt(150)));
+        }
+        return Backups.take(world, operator, path, (_, _, _) -> {});
     }
 
     private static Plan plan(long seed) {

@@ -119,7 +119,7 @@ class RestoreTest {
     @Test
     void aSecondBackupIsRefusedAndDoesNotDisturbTheFirst() {
         new Market(world);
-        Restore first = Backups.take(world, folder.resolve("first"), (done, _, _) -> {
+        Restore first = Backups.take(world, world.operator("east"), folder.resolve("first"), (done, _, _) -> {
             if (done == 0) {
                 assertThatThrownBy(() -> Backups.take(world, folder.resolve("second")))
                         .hasMessageContaining("another backup is under way");

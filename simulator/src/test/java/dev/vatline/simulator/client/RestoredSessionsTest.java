@@ -85,13 +85,16 @@ class RestoredSessionsTest extends ClientTestBase {
 
         Client standby = world.clientProcess("standby", "east", options -> options.named("feed"))
                 .client();
-        for (Client client : List.of(standby, feedIn(restored))) {
+        standby.await(standby.lookup("desk", Desk.class));
+        Client successor = world.clientProcess("successor", "east", options -> options.named("feed"))
+                .client();
+        for (Client client : List.of(successor, feedIn(restored))) {
             listenerOf(client, callIds);
             Desk found = client.await(client.lookup("desk", Desk.class));
             upTo(100).stream().map(found::announce).toList().forEach(client::await);
         }
 
-        assertThat(callIds).hasSize(200).doesNotHaveDuplicates();
+        assertThat(callIds).hasSize(200).doesNotHaveDuplicates().isSorted();
     }
 
     private static Desk.Listener listenerOf(Client client, List<Long> callIds) {

@@ -1,0 +1,52 @@
+# One cut across all kernels
+
+## The problem
+
+A link's two ends each record how far it has got. If the receiver is copied later than the sender, it holds payments that the
+sender has not made. If the sender is copied later, it has dropped frames that the receiver never got. `CutTest` shows it: one
+kernel's file from a backup taken a moment later fails the audit that either backup passes, in all four layouts.
+
+A sender keeps each frame until it is acknowledged, so nothing in flight has to be recorded. It is enough that no copy reflects a
+packet that was sent after its sender's copy.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Stop every node | It was the only way before. Every call waits for the whole copy. |
+| Hold packets back until all have cut | Not built. Every call between kernels would wait for the slowest round trip to the operator. |
+| Stamp packets, and cut on meeting a stamp | Chosen. Nothing waits, and outside a backup it costs one byte a packet. |
+
+The stamp is in the node's envelope, so the kernel knows nothing of it. Nor is it stored, which leaves a hole: a new leader would not
+stamp, and the old one may not know that it has been replaced. So after **all** have cut, each leader commits one more entry. That proves
+that it had no successor during the cut, and that the rows it cut have committed. An empty commit would not do, since it asks nobody.
+The map is read in the same way afterwards, in case a kernel was added.
+
+The price is that an election fails the backup. Storing the cut in the log would let a successor go on, but every follower would then
+have to keep a view.
+
+A restore writes each replica's checkpoint directly, as if one entry had made all the rows. An empty replica is then simply behind, and
+gets a snapshot. The backup's number and its kernels' regions go into the configuration, and not just into the data folder: otherwise a node
+that lost its disk would work out a different first map, and a region that nobody restored would serve empty kernels.
+
+## Evidence
+
+In 400 seeds with about 200 payments a second, each seed took one backup in calm and tried three among every kind of fault. 999 backups
+completed, and each was restored in a new world with all its money, empty tables and a clean recount. The other 601 failed with a cause and
+left no files. The figures for real processes are in [the manual](../docs/backup.md#what-it-costs).
+
+## What went wrong
+
+**The first tests could not see the stamp.** With stamping removed, 40 of 40 seeds still passed. Simulated delays obey the triangle
+inequality, so the operator's request to cut always arrived before any packet from a kernel that had cut. The test now gives the operator a random
+delay of up to 150 ms to each node, and without the stamp 29 of 40 seeds fail. The test of the confirming entry was as blind: the cut-off
+leader stepped down by itself before the backup ended. It now asks for each step directly, and fails if the entry is left out.
+
+**Syncing once, at the end.** With 2 GiB written to the nodes' own disk, the p99 of calls was 223, 344 and 1,660 ms in three runs, against
+16 ms before. With a sync every 4 MiB it was 36 and 85 ms, about the same as when writing to memory (34 and 67 ms). So what is left is
+not the writing. Smaller parts have not been tried.
+
+**Call ids came round again.** A restored kernel's counter went back with its rows. A client that ignores call ids that it has seen, as
+the manual advises, would have dropped new calls without a sound. This was found by writing down what a restore does to each thing a
+client holds. A restored kernel now skips ahead. For the same kind of reason, a lasting session's lifetime starts again at the restore:
+otherwise an old backup's sessions would expire in its first second, with their unanswered calls.
