@@ -132,8 +132,9 @@ public final class Retirement {
         clists.remove(holder, entry);
     }
 
+    /** Every earlier frame must have passed too: an entry that was given two copies has closed two separate paths. */
     private boolean waitsFor(int peer, long sequence, long holder, Entry entry) {
-        if (sequence == 0 || links.isKnownPassed(peer, Position.of(self, sequence))) {
+        if (sequence <= links.passed(peer)) {
             return false;
         }
         if (!entry.isLingering) {
