@@ -53,6 +53,7 @@ public final class Audit {
     private void run(Path recordFile) throws IOException {
         Stage stage = new Stage(cluster.clientOptions(), verdict);
         List<Trial> trials = new ArrayList<>(Collections.nCopies(ORDER_WORKERS, OrderTrial::run));
+        trials.addAll(Collections.nCopies(4, OrderTrial::race));
         trials.addAll(Collections.nCopies(3, VatTrials::flood));
         trials.addAll(List.of(VatTrials::failures, VatTrials::money, VatTrials::timers));
         trials.addAll(List.of(ClientTrials::keys, ClientTrials::saved, ClientTrials::cut, ClientTrials::inbox));

@@ -21,7 +21,7 @@ final class Faults {
 
     void inflict() {
         // The way round by eu-2 is quicker than the direct one, so a later message can come first.
-        cluster.run("cluster", "set", "--between", "eu-1", "eu-3", "--delay", "60", "--jitter", "20", "--loss", "1");
+        cluster.run("cluster", "set", "--between", "eu-1", "eu-3", "--delay", "100", "--jitter", "20", "--loss", "1");
         List<String> nodes = new ArrayList<>(Cluster.NODES);
         Collections.shuffle(nodes, random);
         List<List<String>> faults = new ArrayList<>(List.of(

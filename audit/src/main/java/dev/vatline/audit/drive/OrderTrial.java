@@ -29,7 +29,7 @@ final class OrderTrial implements Holder {
 
     static Supplier<Evidence> run(Stage stage, Random random) {
         Plans plans = new Plans(random);
-        List<Move> plan = plans.draw();
+        List<Move> plan = plans.draw(0);
         OrderTrial trial = new OrderTrial(stage);
         Target target;
         Target start;
@@ -48,6 +48,31 @@ final class OrderTrial implements Holder {
         trial.watched.forEach(stage::await);
         boolean isSame = trial.settled(end).equals(trial.settled(target));
         stage.verdict.check(Claim.COMPLETION, isSame, () -> "the plan ended with another object: " + plan);
+        return () -> new OrderEvidence(plan, stage.await(target.read()));
+    }
+
+    /**
+     * The outcome goes to the target's vat by the slow path, from eu-1 to eu-3. Vats on eu-2 hear it sooner, and at once
+     * send on the promise, on a copy of it, or on a promise that resolved to it.
+     */
+    static Supplier<Evidence> race(Stage stage, Random random) {
+        Move settle = new Move.Wait(false);
+        Move send = new Move.Send(0, Move.Style.ONE_WAY);
+        List<Move> race = switch (random.nextInt(3)) {
+            case 0 -> List.of(settle, send);
+            case 1 -> List.of(settle, new Move.Pass(3, List.of(send), Move.Return.NEVER));
+            default -> List.of(new Move.Pass(3, List.of(settle), Move.Return.AS_RESULT), settle, send);
+        };
+        List<Move> plan = List.of(new Move.Pass(2, race, Move.Return.NEVER));
+        OrderTrial trial = new OrderTrial(stage);
+        Deferred<Target> entrance = trial.defer();
+        Target start = entrance.promise().as(Target.class);
+        Target target = trial.settled(trial.actor(4).newTarget(Optional.of(start)));
+        trial.play(start, plan);
+        Stage.sleep(500);
+        entrance.resolver().resolve(target);
+        Stage.sleep(200);
+        stage.awaitNotes(target, 1);
         return () -> new OrderEvidence(plan, stage.await(target.read()));
     }
 
