@@ -24,7 +24,7 @@ public enum Claim {
     TIMERS("a timer fires once, never early, and not if cancelled"),
     UNIQUE_IDS("unique ids and call ids are never repeated"),
     MONEY("every balance is what the results say"),
-    NO_HIDDEN_FAILURE("no unobserved failure or anomaly"),
+    NO_HIDDEN_FAILURE("no unobserved failure, anomaly or logged error"),
     RECOVERY("the cluster recovers from each fault"),
     SAW_PIPELINING("(the run had sends on unresolved promises)"),
     SAW_PACING("(the run had sources that status listed as overloaded)");

@@ -47,6 +47,9 @@ public final class Audit {
         } finally {
             audit.report(folder.resolve("violations.txt"));
         }
+        if (audit.verdict.passed()) {
+            cluster.delete();
+        }
         System.exit(audit.verdict.passed() ? 0 : 1);
     }
 
@@ -75,6 +78,10 @@ public final class Audit {
         endVats(stage);
         stage.client.close();
         tables.checkEmpty();
+        for (String node : Cluster.NODES) {
+            List<String> errors = cluster.loggedErrors(node);
+            verdict.check(Claim.NO_HIDDEN_FAILURE, errors.isEmpty(), () -> node + " logged " + errors);
+        }
     }
 
     private void repeat(Trial trial, Stage stage, Random own) {

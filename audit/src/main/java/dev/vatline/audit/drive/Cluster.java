@@ -89,9 +89,17 @@ final class Cluster implements AutoCloseable {
                 .withPatience(Stage.PATIENCE);
     }
 
+    List<String> loggedErrors(String node) throws IOException {
+        return Files.readAllLines(folder.resolve("cluster/nodes/" + node + "/node.log")).stream().filter(line -> line.contains("] ERROR ")).toList();
+    }
+
+    void delete() {
+        run("cluster", "down", "--delete");
+    }
+
     @Override
     public void close() {
-        run("cluster", "down");
+        ask("cluster", "down");
     }
 
     private Reply ask(String... arguments) {

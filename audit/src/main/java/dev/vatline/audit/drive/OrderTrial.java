@@ -52,8 +52,8 @@ final class OrderTrial implements Holder {
     }
 
     /**
-     * The outcome goes to the target's vat by the slow path, from eu-1 to eu-3. Vats on eu-2 hear it sooner, and at once
-     * send on the promise, on a copy of it, or on a promise that resolved to it.
+     * The outcome goes to the target's vat by the slow path, from eu-1 to eu-3. A vat or the client on eu-2 hears it sooner, and at once
+     * sends on the promise, on a copy of it, or on a promise that resolved to it.
      */
     static Supplier<Evidence> race(Stage stage, Random random) {
         Move settle = new Move.Wait(false);
@@ -63,15 +63,13 @@ final class OrderTrial implements Holder {
             case 1 -> List.of(settle, new Move.Pass(3, List.of(send), Move.Return.NEVER));
             default -> List.of(new Move.Pass(3, List.of(settle), Move.Return.AS_RESULT), settle, send);
         };
-        List<Move> plan = List.of(new Move.Pass(2, race, Move.Return.NEVER));
+        List<Move> plan = random.nextBoolean() ? race : List.of(new Move.Pass(2, race, Move.Return.NEVER));
         OrderTrial trial = new OrderTrial(stage);
         Deferred<Target> entrance = trial.defer();
-        Target start = entrance.promise().as(Target.class);
+        Target start = trial.actor(0).follow(entrance.promise().as(Target.class), List.of(new Move.Wait(true)));
         Target target = trial.settled(trial.actor(4).newTarget(Optional.of(start)));
+        trial.actor(1).decide(target, List.of(new Move.Sleep(500)), entrance.resolver());
         trial.play(start, plan);
-        Stage.sleep(500);
-        entrance.resolver().resolve(target);
-        Stage.sleep(200);
         stage.awaitNotes(target, 1);
         return () -> new OrderEvidence(plan, stage.await(target.read()));
     }

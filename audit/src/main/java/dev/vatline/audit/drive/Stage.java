@@ -36,8 +36,8 @@ final class Stage {
     Stage(ClientOptions options, Verdict verdict) {
         this.options = options;
         this.verdict = verdict;
-        // Its promises then live at one end of the slow path.
-        client = Client.connect(options.onKernel(0));
+        // Kernel 2 is led by eu-2, which has quick paths to both of the others.
+        client = Client.connect(options.onKernel(2));
         cast = IntStream.range(0, Cluster.KERNELS)
                 .mapToObj(kernel -> create(newName(), Actor.class, Blueprint.of(Player.class), kernel))
                 .toList();
