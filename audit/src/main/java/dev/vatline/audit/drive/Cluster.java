@@ -90,7 +90,9 @@ final class Cluster implements AutoCloseable {
     }
 
     List<String> loggedErrors(String node) throws IOException {
-        return Files.readAllLines(folder.resolve("cluster/nodes/" + node + "/node.log")).stream().filter(line -> line.contains("] ERROR ")).toList();
+        return Files.readAllLines(folder.resolve("cluster/nodes/" + node + "/node.log")).stream()
+                .filter(line -> line.contains("] ERROR "))
+                .toList();
     }
 
     void delete() {
