@@ -104,10 +104,7 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Locks a node's data folder, which must be new or its own. */
     public static DataFolder openData(NodeConfig config) {
-        Charter founding = config.founding();
-        String cluster = "%s (whose [cluster] settings have the fingerprint %016x)"
-                .formatted(founding.map().cluster(), founding.fingerprint());
-        return DataFolder.open(config.data(), cluster, config.name());
+        return DataFolder.open(config.data(), config.founding().identity(), config.name());
     }
 
     public Node node() {

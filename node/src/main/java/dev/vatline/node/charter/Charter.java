@@ -68,6 +68,11 @@ public record Charter(
         return group == KEEPERS ? "the map" : "kernel " + group;
     }
 
+    /** What a data folder is marked with. Folders hold this text, so it is part of their format. */
+    public String identity() {
+        return "%s (whose [cluster] settings have the fingerprint %016x)".formatted(map.cluster(), fingerprint);
+    }
+
     public byte[] encode() {
         Encoder out = new Encoder(1024).tag(FORMAT).number(fingerprint);
         layout.write(out);
