@@ -33,6 +33,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
+| [Backup](backup.md) | One consistent cut across all kernels |
+| [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
 
 ## Programs and clients
 
@@ -55,6 +57,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Bugs found by simulation](bugs-found-by-simulation.md) | What the seeds caught |
 | [Mutation testing](mutation-testing.md) | What the kernel's tests would have noticed |
 | [Chaos](chaos.md) | Faults on real processes |
+| [Changed tests](changed-tests.md) | Fault tests that were changed, and whether rightly |
 | [Injected faults](injected-faults.md) | Distance and loss without privileges |
 | [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |
+| [Baseline](baseline.md) | The first complete figures, and the tuning before them |
 | [A thousand nodes](thousand-nodes.md) | What grows with the cluster, in the simulator |
