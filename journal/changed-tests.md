@@ -1,6 +1,6 @@
 # Fault tests that were changed
 
-A failing fault test is a reason to fix the system. Where its author blamed the test, someone else checked the change. Where
+A failing fault test is a reason to fix the system. Where the test was blamed instead, the change was checked again later. Where
 it could be done, the old form was run again on the product as it is.
 
 | Change | Evidence | Verdict |
