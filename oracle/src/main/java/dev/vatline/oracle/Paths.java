@@ -103,7 +103,7 @@ final class Paths {
         return ref;
     }
 
-    private int machineOf(@Nullable String vat) {
+    int machineOf(@Nullable String vat) {
         return Objects.requireNonNull(machines.get(vat), vat);
     }
 }

@@ -4,8 +4,10 @@ import dev.vatline.oracle.Paths.Stop;
 import dev.vatline.oracle.Violation.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds hidden round trips. It needs a run with one clock, one fixed delay between any two machines, turns and commits
@@ -14,7 +16,8 @@ import java.util.Map;
  * <p>A call must arrive when its {@linkplain Paths path} allows, or right behind an earlier call to the same object that
  * took a longer way. A waiting vat must hear of a value one hop after it is known, without asking. One case may be
  * slower: a holder that gets a promise again, or owns its object, after someone has called it, may have its direct calls held
- * for as long as one more message takes along the old path.
+ * for as long as one more message takes along the old path. It may get the promise again without seeing it,
+ * inside the value of another promise that it was given.
  */
 public final class Punctuality {
     /** How the calls and wakings of a run were accounted for. */
@@ -52,6 +55,8 @@ public final class Punctuality {
                     sent.event().target(), check.facts.stepOf(sent).timeMillis(), Math::min);
         }
         history.forEach(check::findCopies);
+        check.copies.forEach((holding, held) ->
+                held.forEach(copy -> check.findUnopenedCopies(holding.vat, holding.promise, copy, new HashSet<>())));
         return check.checkCalls(check.checkWakings());
     }
 
@@ -83,9 +88,33 @@ public final class Punctuality {
         held.add(new Copy(here.millis(), fromAfar ? new Stop(paths.homeOf(promise), here.millis()) : here));
         Ref object = chain.object();
         boolean mayHearOtherwise = held.size() > 1 || (object != null && paths.homeOf(object) == here.machine());
-        if (object != null
-                && mayHearOtherwise
-                && firstCalledMillis.getOrDefault(promise, Long.MAX_VALUE) <= here.millis()) {
+        if (mayHearOtherwise) {
+            allowSlowerCase(promise, here);
+        }
+    }
+
+    /**
+     * A kernel is told a value whether or not the program looks, and takes in the promises that are in it. Such a copy
+     * counts only as a second one of a promise that the vat is seen to hold, and gives no waking any more time.
+     */
+    private void findUnopenedCopies(String vat, Ref outer, Copy copy, Set<Ref> opened) {
+        if (!(facts.follow(outer).end() instanceof Result.Data data) || !opened.add(outer)) {
+            return;
+        }
+        Stop heard = paths.hop(paths.toValue(outer, copy.subscription), paths.machineOf(vat));
+        for (Ref inner : data.refs()) {
+            if (copies.getOrDefault(new Holding(vat, inner), List.of()).stream()
+                    .anyMatch(first -> first.millis <= heard.millis())) {
+                allowSlowerCase(inner, heard);
+            }
+            findUnopenedCopies(vat, inner, new Copy(heard.millis(), heard), opened);
+        }
+    }
+
+    private void allowSlowerCase(Ref promise, Stop here) {
+        Facts.Chain chain = facts.follow(promise);
+        Ref object = chain.object();
+        if (object != null && firstCalledMillis.getOrDefault(promise, Long.MAX_VALUE) <= here.millis()) {
             Stop told = paths.hop(paths.toValue(promise, here), here.machine());
             long closedMillis = paths.toObject(promise, told).getLast().millis();
             slowerCases

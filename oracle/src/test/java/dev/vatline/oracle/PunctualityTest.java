@@ -3,6 +3,7 @@ package dev.vatline.oracle;
 import static dev.vatline.oracle.Histories.ACCOUNT;
 import static dev.vatline.oracle.Histories.BOB;
 import static dev.vatline.oracle.Histories.P;
+import static dev.vatline.oracle.Histories.Q;
 import static dev.vatline.oracle.Histories.awaited;
 import static dev.vatline.oracle.Histories.called;
 import static dev.vatline.oracle.Histories.got;
@@ -13,6 +14,7 @@ import static dev.vatline.oracle.Histories.woken;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,31 @@ class PunctualityTest {
         Step wait = new Step("bank", 40, got("pass", ACCOUNT, P), awaited("w", P));
         assertThat(late(ask, wait, new Step("bank", 80, woken("w")))).isEmpty();
         assertThat(late(ask, wait, new Step("bank", 120, woken("w")))).containsExactly("w");
+    }
+
+    @Test
+    void aCopyInAValueThatNobodyOpensGetsTheTimeOfAnyOtherCopy() {
+        assertThat(lateAfterWrapping(20, List.of(P), 180)).isEmpty();
+        assertThat(lateAfterWrapping(20, List.of(P), 181)).containsExactly("m2");
+    }
+
+    @Test
+    void aValueExcusesNothingUnlessItBringsThePromiseBackAfterACall() {
+        assertThat(lateAfterWrapping(20, List.of(), 160)).containsExactly("m2");
+        assertThat(lateAfterWrapping(5, List.of(P), 160)).containsExactly("m2");
+    }
+
+    /** Ann calls P at 10 ms, and resolves a promise of her own to data. Her direct call is due at 120 ms. */
+    private static List<String> lateAfterWrapping(long wrappedMillis, List<Ref> contents, long arrivalMillis) {
+        List<Step> steps = new ArrayList<>(List.of(
+                new Step("ann", 0, called("ask", BOB, P), new Event.Created(Q)),
+                new Step("ann", 10, sent("m1", P)),
+                new Step("ann", wrappedMillis, new Event.Resolved(Q, new Result.Data("box", contents))),
+                new Step("ann", 80, told(P, ACCOUNT), sent("m2", ACCOUNT)),
+                new Step("bank", 90, got("m1", ACCOUNT)),
+                new Step("bank", arrivalMillis, got("m2", ACCOUNT))));
+        steps.sort(Comparator.comparingLong(Step::timeMillis));
+        return late(steps.toArray(Step[]::new));
     }
 
     private static List<String> late(Step... steps) {
