@@ -19,6 +19,24 @@ it could be done, the old form was run again on the product as it is.
 | The archive's crash sweep sends its payments 10 ms apart | That gives more writes to crash at, but no longer a crash in one large batch | **Narrowed.** It now runs both ways |
 | `aLongLoopOfStepsAnswersItsCaller` failed, and then passed | The test and the simulator's guard are unchanged. It fails just before 5a84fde and passes there. The driver had been spinning while it waited to gather a batch that was full | The product was fixed |
 
+## A promise that comes back unseen
+
+Seed 259060 failed the time check: a call came 80 ms late, in the right order. Its vat had called a promise `p` and put `p` in the
+value of another promise, which it also held and never opened. A trace shows that its kernel was told that value and so took in
+`p` a second time. Its splice then waited for its close, and the call arrived just when the old path would have brought it.
+
+**The check was wrong by its own rule.** It allows that time to a vat that gets a promise again after a call on it, but it saw only
+the copies that a program looked at. It now follows the values of the promises that a vat was given. Such a copy counts only if
+the vat is seen to hold the promise and the promise has been called. It has the same bound as any other copy, and gives no waking more time.
+
+**It is not quite as strict.** A history does not show when a kernel lets go of the outer promise, so the check may count a copy that
+never came. With every splice made to wait for its close, the old check fails 53 of 300 timed seeds and the new one 52. Whether the
+one that was lost has a real second copy was not examined. `AblationTest` catches that change at seed 4.
+
+**The kernel is slower here than it need be.** The only call on `p` was the vat's own, which its splice could have counted. A copy says
+that it follows calls, but not whose, so the kernel must take them for someone else's. The check has never told the two apart either.
+The remedy is for a copy to name the one holder whose calls it follows, which changes the format of a copy. That has not been done.
+
 ## A disk lost during the founding
 
 A founder that has not joined yet has an empty disk, and cannot be told from one that was wiped. If another disk is lost
