@@ -66,9 +66,9 @@ final class OrderTrial implements Holder {
         List<Move> plan = random.nextBoolean() ? race : List.of(new Move.Pass(2, race, Move.Return.NEVER));
         OrderTrial trial = new OrderTrial(stage);
         Deferred<Target> entrance = trial.defer();
-        Target start = trial.actor(0).follow(entrance.promise().as(Target.class), List.of(new Move.Wait(true)));
-        Target target = trial.settled(trial.actor(4).newTarget(Optional.of(start)));
-        trial.actor(1).decide(target, List.of(new Move.Sleep(500)), entrance.resolver());
+        Target start = entrance.promise().as(Target.class);
+        Target target = trial.settled(trial.actor(5).newTarget(Optional.of(start)));
+        trial.actor(0).decide(target, List.of(new Move.Sleep(400)), entrance.resolver());
         trial.play(start, plan);
         stage.awaitNotes(target, 1);
         return () -> new OrderEvidence(plan, stage.await(target.read()));
