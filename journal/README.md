@@ -57,6 +57,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Bugs found by simulation](bugs-found-by-simulation.md) | What the seeds caught |
 | [Mutation testing](mutation-testing.md) | What the kernel's tests would have noticed |
 | [Chaos](chaos.md) | Faults on real processes |
+| [The audit](audit.md) | Checking the promises without reading the code, and what that found |
 | [Changed tests](changed-tests.md) | Fault tests that were changed, and whether rightly |
 | [Injected faults](injected-faults.md) | Distance and loss without privileges |
 | [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |
