@@ -43,3 +43,8 @@ to an object of a vat that also held `p`. The client gave `q` back to its kernel
 the plain object. They carried no `via`, and arrived before that vat had been told of `p`. The kernel now says whether a result
 came through other promises, and the client keeps those. `OrderTest` has the case. One test had counted such a kept result,
 from its own set-up, against the result that it was about; it now subtracts what was there before.
+
+The audit also saw a node exit, in two runs of seven, on a null inside a `LinkedHashSet`. Any loop can hear who leads the map, and
+the second loop then made the first one's check-in itself: a data race. All loops share one thread in the simulator, so it could
+not see that. Routes and connections now call `Loop.requireOwner`, which a simulated loop checks. With the race put back, the
+failover, membership and fault tests all fail.

@@ -227,7 +227,8 @@ final class Shard implements Channels.Events {
 
     private void routeChanged(int group) {
         if (group == Charter.KEEPERS) {
-            node.steward.checkIn();
+            // Any loop can hear who leads the keepers, but the steward belongs to the first.
+            node.shards.getFirst().loop.execute(node.steward::checkIn);
             return;
         }
         for (KernelDriver driver : drivers()) {

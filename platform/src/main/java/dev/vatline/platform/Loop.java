@@ -24,6 +24,9 @@ public interface Loop {
      */
     void offload(Runnable work, Consumer<@Nullable RuntimeException> then);
 
+    /** Says that the caller is about to change this loop's state. The simulator fails a run in which another loop does. */
+    default void requireOwner() {}
+
     /** A clock that never goes back, from an arbitrary start. */
     long steadyNanos();
 

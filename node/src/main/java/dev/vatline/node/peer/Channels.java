@@ -80,6 +80,7 @@ public final class Channels {
      * @param isAwaited whether the node will answer, so that silence is a sign of trouble
      */
     public boolean send(int node, Lane lane, PeerMessage message, boolean isAwaited) {
+        loop.requireOwner();
         if (node == self.id()) {
             local.reply(message);
             return true;

@@ -133,6 +133,7 @@ public final class Routes {
     }
 
     private Route route(int group) {
+        loop.requireOwner();
         Route route = routes.get(group);
         if (route == null) {
             Seat seat = self.charter().seat(group);

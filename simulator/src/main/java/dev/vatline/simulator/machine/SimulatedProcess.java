@@ -21,6 +21,7 @@ public final class SimulatedProcess {
     private long wallOffsetMillis;
     private boolean paused;
     private boolean dead;
+    private @Nullable Loop running;
 
     /** @param wallOffsetMillis what its wall clock reads at the timeline's zero */
     public SimulatedProcess(Timeline timeline, long wallOffsetMillis) {
@@ -113,13 +114,29 @@ public final class SimulatedProcess {
     private final class SimulatedLoop implements Loop {
         @Override
         public void execute(Runnable task) {
-            after(0, task);
+            after(0, () -> runAsOwner(task));
+        }
+
+        @Override
+        public void requireOwner() {
+            if (running != null && !running.equals(this)) {
+                throw new IllegalStateException("one loop has touched another's state");
+            }
+        }
+
+        private void runAsOwner(Runnable task) {
+            running = this;
+            try {
+                task.run();
+            } finally {
+                running = null;
+            }
         }
 
         @Override
         public Timer schedule(long delayNanos, Runnable task) {
             Scheduled scheduled = new Scheduled(task);
-            after(delayNanos, scheduled);
+            after(delayNanos, () -> runAsOwner(scheduled));
             return scheduled;
         }
 
@@ -129,7 +146,7 @@ public final class SimulatedProcess {
             long nanos = workNanos.getAsLong();
             after(nanos / 2, () -> {
                 RuntimeException failure = attempt(work);
-                after(nanos - nanos / 2, () -> then.accept(failure));
+                after(nanos - nanos / 2, () -> runAsOwner(() -> then.accept(failure)));
             });
         }
 
