@@ -63,3 +63,4 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |
 | [Baseline](baseline.md) | The first complete figures, and the tuning before them |
 | [A thousand nodes](thousand-nodes.md) | What grows with the cluster, in the simulator |
+| [Scale](scale.md) | From 9 processes to 102 real machines |
