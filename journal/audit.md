@@ -15,6 +15,7 @@ the plan, and no logging turn disturbs the races.
   result that had resolved through another promise, and the Java client had forgotten that path.
 - **A node exited** with a `NullPointerException` in `Routes.sweep`, just after leadership returned to it, in two of the first seven
   runs. The same seed did not repeat it. A later restart can hide such an exit, so any error in a node's log fails the audit.
+  The cause was [a data race between two loops](bugs-found-by-simulation.md#two-that-the-simulator-missed).
 
 ## Wrong guesses
 

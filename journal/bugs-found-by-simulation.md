@@ -36,7 +36,7 @@ and looked sound, a second node lost its disk, and only then did the first find 
 kernel rightly stopped and asked for an operator. The fault schedule promises to harm one disk at a time, so it now counts
 hidden damage as harm.
 
-## One that the simulator missed
+## Two that the simulator missed
 
 The [audit](../docs/audit.md) found it on real nodes, in one trial of 2,086. A client's result `q` resolved through a promise `p`
 to an object of a vat that also held `p`. The client gave `q` back to its kernel as soon as it settled, and sent later calls on

@@ -75,3 +75,7 @@ runs' tests together take 94 s on two cores.
   notice it.
 - The simulated client has no garbage collector, so a resolver that its program dropped was never released, and its
   promise never broke. The run now releases those when the world is quiet.
+
+A second set of 100,800 seeds, from 200,001, then failed three times: twice for [an ordering bug](bugs-found-by-simulation.md), and once in
+[the time check](changed-tests.md). So the first 100,000 had passed with that bug in place. After the fixes, 141,400 seeds that include that
+set passed at `a4b59b2`, and 101,000 seeds below 105,001 at `1f43c82`.
