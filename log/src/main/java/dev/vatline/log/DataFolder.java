@@ -2,6 +2,7 @@ package dev.vatline.log;
 
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.platform.disk.RealDisk;
+import dev.vatline.platform.inject.SlowDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -26,7 +27,7 @@ public final class DataFolder implements AutoCloseable {
     private DataFolder(RealDisk disk, FileChannel lock) {
         this.path = disk.path();
         this.lock = lock;
-        this.storage = new Storage(disk, new RocksCheckpoints(path));
+        this.storage = new Storage(SlowDisk.ifInjected(disk), new RocksCheckpoints(path));
     }
 
     /**

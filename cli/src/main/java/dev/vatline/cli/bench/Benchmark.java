@@ -1,6 +1,7 @@
 package dev.vatline.cli.bench;
 
 import dev.vatline.bench.load.Figures;
+import dev.vatline.cli.SyncDelay;
 import dev.vatline.cli.Usage;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -25,6 +27,9 @@ abstract class Benchmark implements Callable<Integer> {
             description = "A JVM option for every node, such as a profiler's. Can be repeated.")
     List<String> javaOptions = new ArrayList<>();
 
+    @Mixin
+    private SyncDelay syncDelay = new SyncDelay();
+
     @Option(names = "--json", order = 102, description = "Print the figures as one JSON object.")
     private boolean json;
 
@@ -36,6 +41,7 @@ abstract class Benchmark implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
+        javaOptions = syncDelay.addTo(javaOptions, spec);
         Figures figures = measure();
         figures.wrong().forEach(problem -> tell("WRONG: " + problem));
         PrintWriter out = spec.commandLine().getOut();

@@ -49,7 +49,10 @@ final class LogCommand extends Benchmark {
         requireWithin("--keys", keys, 1, 1L << 40);
         requireWithin("--seconds", seconds, 1, 86_400);
         require(!rebuild || replicas > 1, "--rebuild needs more than one replica");
-        require(javaOptions.isEmpty(), "the replicas run in this process, so give JVM options in JDK_JAVA_OPTIONS");
+        require(
+                javaOptions.isEmpty(),
+                "the replicas run in this process, so --node-option and --sync-delay do not apply:"
+                        + " give JVM options in JDK_JAVA_OPTIONS");
         return LogBench.run(
                 new LogBench.Plan(replicas, rate, inFlight, rows, rowBytes, keys, seconds, rebuild, seed), folder);
     }

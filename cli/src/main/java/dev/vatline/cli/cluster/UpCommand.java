@@ -1,5 +1,6 @@
 package dev.vatline.cli.cluster;
 
+import dev.vatline.cli.SyncDelay;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;
@@ -15,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "up",
@@ -64,6 +67,13 @@ final class UpCommand implements Callable<Integer> {
 
     @Mixin
     private LinkOptions links = new LinkOptions();
+
+    @Mixin
+    private SyncDelay syncDelay = new SyncDelay();
+
+    @Spec
+    @SuppressWarnings("NullAway.Init") // Set by picocli.
+    private CommandSpec spec;
 
     @Override
     public Integer call() throws IOException {
@@ -135,7 +145,7 @@ final class UpCommand implements Callable<Integer> {
     private ClusterPlan withSettings(ClusterPlan plan) {
         return plan.heapMebibytes(heapMebibytes)
                 .programs(programs)
-                .javaOptions(javaOptions)
+                .javaOptions(syncDelay.addTo(javaOptions, spec))
                 .conditions(links.applyTo(Conditions.NONE, "any", "elsewhere"));
     }
 }
