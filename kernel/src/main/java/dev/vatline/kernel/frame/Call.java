@@ -14,10 +14,18 @@ public record Call(
         long target, long[] via, @Nullable Tag tag, Lineage lineage, Steps steps, Reply reply, Context context)
         implements Frame {
     /** Says which holder sent a call on a promise, and how many it had sent, so that a seam can count them. */
-    public record Tag(long ticket, long calls) {}
+    public record Tag(long ticket, long calls) {
+        void write(Encoder out) {
+            out.name(ticket).number(calls);
+        }
+
+        static Tag read(Decoder in) {
+            return new Tag(in.name(), in.amount());
+        }
+    }
 
     public void writeFields(Encoder out) {
-        out.name(target).names(via).optional(tag, (it, to) -> to.name(it.ticket).number(it.calls));
+        out.name(target).names(via).optional(tag, Tag::write);
         lineage.write(out);
         steps.write(out);
         reply.write(out);
@@ -28,7 +36,7 @@ public record Call(
         return new Call(
                 in.name(),
                 in.names(),
-                in.optional(from -> new Tag(from.name(), from.amount())),
+                in.optional(Tag::read),
                 Lineage.read(in),
                 Steps.read(in),
                 Reply.read(in),

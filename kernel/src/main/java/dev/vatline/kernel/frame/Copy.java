@@ -9,10 +9,11 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A reference on its way from one holder to another. Whoever has it must adopt it, move it on or discard it, once. */
 public sealed interface Copy {
-    /** More than a copy takes beside its lists and its outcome. */
+    /** More than a copy takes beside its lists, its past and its outcome. */
     int FIXED_BYTES = 48;
 
     long name();
@@ -29,9 +30,14 @@ public sealed interface Copy {
      * An unresolved promise. The giver has sent a watch for the recipient's kernel, and that added one to its count.
      *
      * @param watch the position of that watch, which is the copy's fence
-     * @param followsCalls whether the recipient's calls must follow someone else's
+     * @param past the calls that the recipient's must follow, or null if there are none
      */
-    record OfPromise(long name, int home, long watch, long ticket, boolean followsCalls) implements Copy {}
+    record OfPromise(
+            long name,
+            int home,
+            long watch,
+            long ticket,
+            @Nullable Past past) implements Copy {}
 
     /** A promise that has settled. It is plain data, and its home may have forgotten it. */
     record Settled(long name, long[] via, Outcome outcome) implements Copy {}
@@ -51,7 +57,7 @@ public sealed interface Copy {
             total += FIXED_BYTES
                     + switch (copy) {
                         case OfObject object -> (long) Long.BYTES * object.fence.length;
-                        case OfPromise _ -> 0L;
+                        case OfPromise promise -> promise.past == null ? 0L : Past.BYTES;
                         case Settled settled -> (long) Long.BYTES * settled.via.length + settled.outcome.sizeBytes();
                     };
         }
@@ -67,7 +73,7 @@ public sealed interface Copy {
                         .number(promise.home)
                         .name(promise.watch)
                         .name(promise.ticket)
-                        .flag(promise.followsCalls);
+                        .optional(promise.past, Past::write);
             case Settled settled -> settled.outcome.write(out.flag(true).names(settled.via));
         }
     }
@@ -79,7 +85,8 @@ public sealed interface Copy {
             case PROMISE ->
                 in.flag()
                         ? new Settled(name, in.names(), Answer.readFinal(in))
-                        : new OfPromise(name, in.below(Names.MAX_KERNELS), in.name(), in.name(), in.flag());
+                        : new OfPromise(
+                                name, in.below(Names.MAX_KERNELS), in.name(), in.name(), in.optional(Past::read));
             case RECORD -> throw new MalformedException(Names.show(name) + " cannot be passed");
         };
     }

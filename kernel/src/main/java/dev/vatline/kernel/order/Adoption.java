@@ -73,24 +73,26 @@ public final class Adoption {
     }
 
     private void adopt(long holder, Copy.OfPromise copy) {
-        Entry arrived = new Entry(Handle.of(copy));
-        arrived.ticket = copy.ticket();
-        arrived.follows = copy.followsCalls() ? Entry.Follows.UNTIL_ANSWER : Entry.Follows.NOBODY;
+        Handle arrived = Handle.of(copy);
         Entry entry = clists.edit(holder, copy.name());
         if (entry == null) {
-            entry = clists.add(holder, arrived.handle);
-            entry.ticket = arrived.ticket;
-            entry.follows = arrived.follows;
+            entry = clists.add(holder, arrived);
+            entry.ticket = copy.ticket();
+            entry.inherit(holder, copy.past(), true);
             transit.own(copy.ticket(), holder, copy.name());
         } else if (entry.outcome != null) {
-            entry.lastFrame = shortening.leaveOldPath(holder, arrived, entry.outcome, false);
+            Entry late = new Entry(arrived);
+            late.ticket = copy.ticket();
+            if (entry.inherit(holder, copy.past(), false)) {
+                late.inherit(holder, copy.past(), false);
+            }
+            entry.lastFrame = shortening.leaveOldPath(holder, late, entry.outcome, false);
             entry.handle.home = copy.home();
         } else {
-            if (copy.followsCalls()) {
-                handles.follow(entry.handle, arrived.handle.fence);
-                entry.follows = Entry.Follows.UNTIL_CLOSE;
+            if (entry.inherit(holder, copy.past(), false)) {
+                handles.follow(entry.handle, arrived.fence);
             }
-            handles.close(arrived.handle, copy.ticket(), Frame.Reach.WATCH);
+            handles.close(arrived, copy.ticket(), Frame.Reach.WATCH);
         }
         entry.isShared = true;
     }

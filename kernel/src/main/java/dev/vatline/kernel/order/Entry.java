@@ -2,6 +2,8 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Past;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Roster;
 import dev.vatline.kernel.turn.Names;
@@ -10,15 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One line of a c-list: what one holder knows of one object, resolver or promise. */
 public final class Entry {
-    /** Whether the holder's calls on a promise must follow anyone else's, and what will show that those have arrived. */
-    enum Follows {
-        NOBODY,
-        /** The answer to the entry's own watch comes behind those calls. */
-        UNTIL_ANSWER,
-        /** Only its close will. */
-        UNTIL_CLOSE
-    }
-
     /**
      * A continuation that waits for the promise.
      *
@@ -55,7 +48,9 @@ public final class Entry {
     long ticket = Names.NONE;
     long sinceMillis;
     long calls;
-    Follows follows = Follows.NOBODY;
+
+    @Nullable
+    Inheritance inheritance;
 
     /** Whether an unresolved copy of the promise may exist anywhere else. */
     boolean isShared;
@@ -65,7 +60,7 @@ public final class Entry {
 
     long[] via = Via.NONE;
 
-    /** The sequence number of the last call that went straight to its value. */
+    /** The sequence number of its last call that went straight to its value, or of the splice behind those that did not. */
     long lastDirectCall;
 
     /** Whether its value may lead back to it, through other settled promises. */
@@ -99,6 +94,30 @@ public final class Entry {
         return outcome == null && Names.isPromise(handle.name);
     }
 
+    /** What a copy of this unresolved promise follows. */
+    @Nullable
+    Past past(long holder) {
+        if (inheritance != null && inheritance.ownCalls() == calls) {
+            return calls == 0 ? inheritance.past() : Past.SEVERAL;
+        }
+        return calls == 0 ? null : new Past(holder, new Call.Tag(ticket, calls));
+    }
+
+    /**
+     * Notes what a copy follows, and returns false if the holder was behind all of it already. It always is behind its
+     * own calls, since an entry stays until they have reached their object.
+     */
+    boolean inherit(long holder, @Nullable Past past, boolean isFirstCopy) {
+        if (past == null
+                || past.caller() == holder
+                || (inheritance != null && inheritance.past().includes(past))) {
+            return false;
+        }
+        inheritance =
+                new Inheritance(inheritance == null ? past : inheritance.past().and(past), calls, isFirstCopy);
+        return true;
+    }
+
     /** A resolver never breaks, as resolutions always flow. */
     void breakWith(Outcome.Failure failure) {
         if (Names.kind(handle.name) != Names.Kind.RESOLVER) {
@@ -115,7 +134,11 @@ public final class Entry {
                 .number(keeper)
                 .optional(cut, Outcome::write);
         if (Names.isPromise(handle.name)) {
-            out.name(ticket).number(calls).choice(follows).flag(isShared).optional(outcome, Outcome::write);
+            out.name(ticket)
+                    .number(calls)
+                    .optional(inheritance, Inheritance::write)
+                    .flag(isShared)
+                    .optional(outcome, Outcome::write);
             out.names(via).number(lastDirectCall).flag(mayLoop).number(isUnresolved() ? sinceMillis : 0);
             waiters.write(out, Waiter::write);
         }
@@ -132,7 +155,7 @@ public final class Entry {
         if (Names.isPromise(entry.handle.name)) {
             entry.ticket = in.name();
             entry.calls = in.number();
-            entry.follows = in.choice(Follows.values());
+            entry.inheritance = in.optional(Inheritance::read);
             entry.isShared = in.flag();
             entry.outcome = in.optional(Outcome::read);
             entry.via = in.names();

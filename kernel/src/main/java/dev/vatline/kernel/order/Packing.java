@@ -142,7 +142,7 @@ public final class Packing {
                 return handles.split(entry.handle);
             }
             entry.isShared = true;
-            return transit.pass(entry.handle, entry.calls > 0 || entry.follows != Entry.Follows.NOBODY, carrier);
+            return transit.pass(entry.handle, entry.past(holder), carrier);
         }
     }
 }

@@ -87,7 +87,9 @@ public final class Shortening {
             boolean canCount = knowsPredecessors(entry, isAnswer);
             reach = canCount ? Frame.Reach.SPLICE : Frame.Reach.MARKER;
             Frame splice = new Frame.Splice(object, entry.ticket, canCount ? entry.calls : Frame.Splice.UNTIL_CLOSED);
-            handles.emit(clists.use(holder, object).handle, Handles.Order.FENCED, splice);
+            long position = handles.emit(clists.use(holder, object).handle, Handles.Order.FENCED, splice);
+            // The entry lingers until this passes. If it went, a new copy would not know of the calls on the old path.
+            entry.lastDirectCall = Position.sequence(position);
         }
         boolean isWatchOver = isAnswer && reach == Frame.Reach.WATCH;
         return Position.sequence(
@@ -98,8 +100,9 @@ public final class Shortening {
         return entry.calls > 0 || !knowsPredecessors(entry, isAnswer);
     }
 
-    /** Whether the holder's own calls are the only ones on the old path that its value's fence does not cover. */
+    /** Whether each call that the holder must follow is its own, is ahead of one of its own, or is in its value's fence. */
     private static boolean knowsPredecessors(Entry entry, boolean isAnswer) {
-        return entry.follows == Entry.Follows.NOBODY || (entry.follows == Entry.Follows.UNTIL_ANSWER && isAnswer);
+        Inheritance others = entry.inheritance;
+        return others == null || entry.calls > others.ownCalls() || (others.isAheadOfWatch() && isAnswer);
     }
 }

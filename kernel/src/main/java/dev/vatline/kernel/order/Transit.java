@@ -4,6 +4,7 @@ import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Parcel;
+import dev.vatline.kernel.frame.Past;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Via;
@@ -100,11 +101,11 @@ public final class Transit {
     }
 
     /** Passes an unresolved promise. The giver subscribes the recipient, so the recipient never has to ask. */
-    Copy.OfPromise pass(Handle handle, boolean followsCalls, Carrier carrier) {
+    Copy.OfPromise pass(Handle handle, @Nullable Past past, Carrier carrier) {
         long ticket = store.fresh(Names.Kind.RECORD);
         Watcher watcher = new Watcher(carrier.kernel(), Names.NONE, ticket, carrier.position(), false, Via.NONE);
         long watch = handles.emit(handle, Handles.Order.FENCED, new Frame.Watch(handle.name, true, watcher));
-        return new Copy.OfPromise(handle.name, handle.home, watch, ticket, followsCalls);
+        return new Copy.OfPromise(handle.name, handle.home, watch, ticket, past);
     }
 
     /** Lets go of copies that nobody will adopt. */
@@ -133,7 +134,7 @@ public final class Transit {
 
     private Copy move(Copy.OfPromise copy, Carrier carrier) {
         Handle handle = Handle.of(copy);
-        Copy next = pass(handle, copy.followsCalls(), carrier);
+        Copy next = pass(handle, copy.past(), carrier);
         handles.close(handle, copy.ticket(), Frame.Reach.WATCH);
         return next;
     }
