@@ -4,6 +4,7 @@ import dev.vatline.bench.chaos.fault.Fault;
 import dev.vatline.bench.chaos.fault.FaultKind;
 import dev.vatline.bench.chaos.fault.Faults;
 import dev.vatline.bench.chaos.fault.Nemesis;
+import dev.vatline.bench.chaos.load.ChainTimes;
 import dev.vatline.bench.chaos.load.Workload;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
@@ -37,6 +38,7 @@ public final class Chaos {
 
     private static final Duration REST_PATIENCE = Duration.ofSeconds(90);
     private static final Duration WATCH_PERIOD = Duration.ofSeconds(5);
+    private static final long POLL_MILLIS = 20;
     private static final int MOST_EXPLAINED = 5;
     private static final String RUNNER = "runner";
 
@@ -45,7 +47,7 @@ public final class Chaos {
     private final Consumer<String> progress;
     private final Writer historyOut;
     private final SplittableRandom random;
-    private final List<Nemesis.Outcome> outcomes = new ArrayList<>();
+    private final List<ChaosReport.Outcome> outcomes = new ArrayList<>();
     private final List<Step> complaints = new ArrayList<>();
     private int faultsBegun;
     private long startNanos;
@@ -61,8 +63,8 @@ public final class Chaos {
         this.random = new SplittableRandom(settings.seed);
     }
 
-    /** Starts a cluster, and applies faults until the time is up and each kind has been applied once. */
-    public ChaosReport onLocalCluster(ClusterPlan plan, List<FaultKind> kinds, Duration longestFault)
+    /** Starts a cluster, and applies up to {@code overlap} faults at once until the time is up and each kind has had a turn. */
+    public ChaosReport onLocalCluster(ClusterPlan plan, List<FaultKind> kinds, Duration longestFault, int overlap)
             throws IOException, InterruptedException {
         announce.accept("Starting " + plan.describe() + ".");
         try (LocalCluster cluster =
@@ -70,16 +72,15 @@ public final class Chaos {
                 var workload = new Workload(
                         cluster.clientOptions(cluster.regions().getFirst()), true, settings.delayMillis, random)) {
             begin(workload);
-            var faults = new Faults(cluster, kinds, random.split());
-            var nemesis = new Nemesis(cluster, workload.times(), random.split(), progress);
+            var faults = new Faults(cluster, cluster.nodes(), kinds, random.split());
+            var nemesis = new Nemesis(cluster, random.split(), progress);
             while (elapsed().compareTo(settings.length) < 0 || faultsBegun < kinds.size()) {
-                Fault fault = faults.next();
-                faultsBegun++;
+                List<Fault> bout = faults.next(overlap);
+                faultsBegun += bout.size();
                 try {
-                    outcomes.add(nemesis.apply(fault, longestFault));
+                    outcomes.add(cost(bout, nemesis.apply(bout, longestFault), workload.times()));
                 } catch (IllegalStateException failure) {
-                    complain("no recovery from \"%s\" (%s): %s"
-                            .formatted(fault.form(), fault.victim(), failure.getMessage()));
+                    complain("no recovery from %s: %s".formatted(bout, failure.getMessage()));
                     break;
                 }
             }
@@ -109,6 +110,23 @@ public final class Chaos {
             }
             return report;
         }
+    }
+
+    private ChaosReport.Outcome cost(List<Fault> faults, Nemesis.Bout bout, ChainTimes times)
+            throws InterruptedException {
+        while (!times.haveEnded(bout.recoveredNanos())) {
+            if (System.nanoTime() - bout.recoveredNanos() > Nemesis.RECOVERY_PATIENCE.toNanos()) {
+                throw new IllegalStateException("the cluster says that it is healthy, but some chains do not end");
+            }
+            Thread.sleep(POLL_MILLIS);
+        }
+        var outcome = new ChaosReport.Outcome(
+                faults.size() == 1 ? faults.getFirst().form() : faults.size() + " faults at once",
+                Duration.ofNanos(bout.recoveredNanos() - bout.endNanos()).toMillis(),
+                times.worstOverFloorMillis(bout.beginNanos(), bout.recoveredNanos()));
+        progress.accept("  worst chain %.0f ms over its floor; whole again %d ms after the fault"
+                .formatted(outcome.worstOverFloorMillis(), outcome.recoveryMillis()));
+        return outcome;
     }
 
     private void begin(Workload workload) {

@@ -1,6 +1,5 @@
 package dev.vatline.bench.chaos;
 
-import dev.vatline.bench.chaos.fault.Nemesis.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -19,6 +18,14 @@ public record ChaosReport(
         double worstOverFloorMs,
         List<Form> forms,
         List<String> explanations) {
+
+    /**
+     * What one fault cost, or several that overlapped.
+     *
+     * @param recoveryMillis from its end until every replica had caught up and leadership was even again
+     * @param worstOverFloorMillis of the chains that were under way between its start and that recovery
+     */
+    record Outcome(String form, long recoveryMillis, double worstOverFloorMillis) {}
 
     /** All the faults of one form: the worst chain and the time to full health, for the median fault and the worst. */
     public record Form(

@@ -4,10 +4,7 @@ import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.kernel.Census;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.File;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -63,11 +60,15 @@ public final class Nodes {
         return entries;
     }
 
+    /** A file or folder that the node deletes meanwhile counts as empty. */
     public static long diskBytes(LocalNode node) {
-        try (Stream<Path> files = Files.walk(node.dataFolder())) {
-            return files.mapToLong(file -> file.toFile().length()).sum();
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
+        return bytes(node.dataFolder().toFile());
+    }
+
+    private static long bytes(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Stream.of(children).mapToLong(Nodes::bytes).sum();
     }
 }

@@ -3,6 +3,7 @@ package dev.vatline.bench.promises;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Figures;
+import dev.vatline.bench.load.Footprint;
 import dev.vatline.bench.load.Mix;
 import dev.vatline.bench.load.Nodes;
 import dev.vatline.bench.load.Results;

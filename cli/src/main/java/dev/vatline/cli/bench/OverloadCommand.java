@@ -8,7 +8,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "overload",
-        description = "Hold more than the heap behind one promise, drain it in order, and time other vats meanwhile.")
+        description = "Hold more than the heap behind one promise, drain it in order, and time other vats meanwhile.",
+        subcommands = {SoakCommand.class})
 final class OverloadCommand extends Benchmark {
     @Option(
             names = "--heap",

@@ -48,6 +48,9 @@ public final class ChaosCommand implements Callable<Integer> {
             description = "A fault lasts from an eighth of this to all of it.")
     private int holdSeconds = 4;
 
+    @Option(names = "--overlap", paramLabel = "N", description = "Up to this many faults at once.")
+    private int overlap = 1;
+
     @Option(names = "--seed", paramLabel = "N", description = "Fixes the faults and the jobs. Default: random")
     private @Nullable Long seed;
 
@@ -75,14 +78,17 @@ public final class ChaosCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         boolean running = attach || cluster.isRemote();
-        if (running && (nodes != null || faults != null || spread)) {
-            throw new IllegalArgumentException("--nodes, --faults and --spread do not apply to a running cluster");
+        if (running && (nodes != null || faults != null || spread || overlap != 1)) {
+            throw new IllegalArgumentException(
+                    "--nodes, --faults, --overlap and --spread do not apply to a running cluster");
         }
         if (seconds < 1
                 || holdSeconds < 1
+                || overlap < 1
                 || !(jobsPerSecond > 0 && jobsPerSecond <= 1e6)
                 || (nodes != null && nodes < 3)) {
-            throw new IllegalArgumentException("--seconds, --hold and --rate must be positive, and --nodes at least 3");
+            throw new IllegalArgumentException(
+                    "--seconds, --hold, --overlap and --rate must be positive, and --nodes at least 3");
         }
         List<FaultKind> kinds = faults == null
                 ? List.of(FaultKind.values())
@@ -100,7 +106,8 @@ public final class ChaosCommand implements Callable<Integer> {
                     : chaos.onLocalCluster(
                             ClusterPlan.of(nodes == null ? USUAL_NODES : nodes).spread(spread),
                             kinds,
-                            Duration.ofSeconds(holdSeconds));
+                            Duration.ofSeconds(holdSeconds),
+                            overlap);
             print(report);
             return report.violations() == 0 ? 0 : 1;
         }

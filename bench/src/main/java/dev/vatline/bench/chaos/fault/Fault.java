@@ -11,4 +11,9 @@ public record Fault(String form, String victim, Runnable prelude, Runnable begin
     Fault(String form, String victim, Runnable begin, Runnable end) {
         this(form, victim, () -> {}, begin, end);
     }
+
+    @Override
+    public String toString() {
+        return "\"" + form + "\" (" + victim + ")";
+    }
 }

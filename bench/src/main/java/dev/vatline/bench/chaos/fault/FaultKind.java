@@ -23,6 +23,11 @@ public enum FaultKind {
                         + Arrays.stream(values()).map(String::valueOf).collect(Collectors.joining(", "))));
     }
 
+    /** Whether it can take away what a node had synced. Three replicas survive one such fault at a time. */
+    boolean losesData() {
+        return this == DESTROY || this == OLD_DISK || this == CORRUPT;
+    }
+
     @Override
     public String toString() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');

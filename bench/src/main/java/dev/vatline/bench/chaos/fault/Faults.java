@@ -13,51 +13,77 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Draws faults for a local cluster. Kinds come in shuffled rounds and forms in turn, so a short run meets them all. */
 public final class Faults {
+    private static final String KILL_ALL = "kill every node";
+
     private final LocalCluster cluster;
+    private final List<LocalNode> victims;
     private final List<FaultKind> kinds;
     private final RandomGenerator random;
     private final Conditions calm;
     private final Queue<FaultKind> round = new ArrayDeque<>();
     private final Map<FaultKind, Integer> turns = new EnumMap<>(FaultKind.class);
+    private final List<UnaryOperator<Conditions>> weather = new ArrayList<>();
 
-    public Faults(LocalCluster cluster, List<FaultKind> kinds, RandomGenerator random) {
+    /** @param victims the nodes that may be picked on; the others suffer only what befalls a whole region or network */
+    public Faults(LocalCluster cluster, List<LocalNode> victims, List<FaultKind> kinds, RandomGenerator random) {
         this.cluster = cluster;
+        this.victims = victims;
         this.kinds = kinds;
         this.random = random;
         this.calm = cluster.conditions();
     }
 
-    public Fault next() {
+    /** From one to {@code most} faults that can overlap: each has its own victim, and at most one loses data. */
+    public List<Fault> next(int most) {
+        List<Fault> drawn = new ArrayList<>();
+        List<LocalNode> free = new ArrayList<>(victims);
+        boolean losesData = false;
+        while (drawn.size() < most
+                && !free.isEmpty()
+                && !(losesData && nextKind().losesData())) {
+            FaultKind kind = nextKind();
+            List<Fault> forms = forms(kind, free.remove(random.nextInt(free.size())));
+            Fault fault = forms.get(turns.getOrDefault(kind, 0) % forms.size());
+            boolean isAlone = fault.form().equals(KILL_ALL);
+            if (isAlone && !drawn.isEmpty()) {
+                break;
+            }
+            round.remove();
+            turns.merge(kind, 1, Integer::sum);
+            drawn.add(fault);
+            losesData |= kind.losesData();
+            if (isAlone) {
+                break;
+            }
+        }
+        return drawn;
+    }
+
+    private FaultKind nextKind() {
         if (round.isEmpty()) {
             List<FaultKind> shuffled = new ArrayList<>(kinds);
             Collections.shuffle(shuffled, random);
             round.addAll(shuffled);
         }
-        FaultKind kind = round.remove();
-        List<Fault> forms =
-                forms(kind, cluster.nodes().get(random.nextInt(cluster.nodes().size())));
-        return forms.get((turns.merge(kind, 1, Integer::sum) - 1) % forms.size());
+        return round.element();
     }
 
     private List<Fault> forms(FaultKind kind, LocalNode node) {
         String name = node.name();
         return switch (kind) {
-            case KILL ->
-                List.of(
-                        new Fault("kill a node", name, node::kill, node::start),
-                        new Fault("stop a node cleanly", name, node::stop, node::start),
-                        new Fault("kill every node", "all", cluster::killAll, this::startAll));
+            case KILL -> kills(node);
             case DESTROY -> List.of(new Fault("destroy a node and its disk", name, node::destroy, node::start));
             case PAUSE -> List.of(new Fault("pause a node", name, node::pause, node::resume));
             case PARTITION -> partitions(node);
             case LOSS ->
                 List.of(
-                        network("lose 1% between regions", "all", calm.withLossPercent(1)),
-                        network("lose 10% between regions", "all", calm.withLossPercent(10)));
+                        network("lose 1% between regions", "all", now -> now.withLossPercent(1)),
+                        network("lose 10% between regions", "all", now -> now.withLossPercent(10)));
             case OLD_DISK -> List.of(oldDisk(node));
             case CORRUPT ->
                 List.of(
@@ -69,20 +95,49 @@ public final class Faults {
         };
     }
 
-    private List<Fault> partitions(LocalNode node) {
-        String name = node.name();
+    private List<Fault> kills(LocalNode node) {
         List<Fault> forms = new ArrayList<>(List.of(
-                network("cut a node off", name, calm.withPartition(name, Rule.ANYONE)),
-                network("cut what a node sends", name, calm.withOneWayPartition(name, Rule.ANYONE)),
-                network("cut what a node hears", name, calm.withOneWayPartition(Rule.ANYONE, name))));
-        if (cluster.regions().size() > 1) {
-            forms.add(network("cut a region off", node.region(), calm.withPartition(node.region(), Rule.ELSEWHERE)));
+                new Fault("kill a node", node.name(), node::kill, node::start),
+                new Fault("stop a node cleanly", node.name(), node::stop, node::start)));
+        if (victims.containsAll(cluster.nodes())) {
+            forms.add(new Fault(KILL_ALL, "all", cluster::killAll, this::startAll));
         }
         return forms;
     }
 
-    private Fault network(String form, String victim, Conditions during) {
-        return new Fault(form, victim, () -> cluster.setConditions(during), () -> cluster.setConditions(calm));
+    private List<Fault> partitions(LocalNode node) {
+        String name = node.name();
+        List<Fault> forms = new ArrayList<>(List.of(
+                network("cut a node off", name, now -> now.withPartition(name, Rule.ANYONE)),
+                network("cut what a node sends", name, now -> now.withOneWayPartition(name, Rule.ANYONE)),
+                network("cut what a node hears", name, now -> now.withOneWayPartition(Rule.ANYONE, name))));
+        if (cluster.regions().size() > 1) {
+            forms.add(network(
+                    "cut a region off", node.region(), now -> now.withPartition(node.region(), Rule.ELSEWHERE)));
+        }
+        return forms;
+    }
+
+    private Fault network(String form, String victim, UnaryOperator<Conditions> change) {
+        return new Fault(
+                form,
+                victim,
+                () -> {
+                    weather.add(change);
+                    setWeather();
+                },
+                () -> {
+                    weather.remove(change);
+                    setWeather();
+                });
+    }
+
+    private void setWeather() {
+        Conditions conditions = calm;
+        for (UnaryOperator<Conditions> change : weather) {
+            conditions = change.apply(conditions);
+        }
+        cluster.setConditions(conditions);
     }
 
     /** The copy is taken from a frozen process, so it is just what a snapshot of the disk would be. */

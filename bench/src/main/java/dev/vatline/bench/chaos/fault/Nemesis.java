@@ -1,63 +1,65 @@
 package dev.vatline.bench.chaos.fault;
 
-import dev.vatline.bench.chaos.load.ChainTimes;
 import dev.vatline.cluster.LocalCluster;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Applies one fault at a time, and lets the cluster recover in full between them, as three replicas require. */
+/** Applies a fault, or several that overlap, and lets the cluster recover in full before the next. */
 public final class Nemesis {
     /**
-     * What one fault cost.
+     * When a bout of faults began, ended, and had been recovered from.
      *
-     * @param recoveryMillis from its end until every replica had caught up and leadership was even again
-     * @param worstOverFloorMillis of the chains that were under way between its start and that recovery
+     * @param recoveredNanos when every replica had caught up and leadership was even again
      */
-    public record Outcome(String form, long heldMillis, long recoveryMillis, double worstOverFloorMillis) {}
+    public record Bout(long beginNanos, long endNanos, long recoveredNanos) {}
 
-    private static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(60);
+    public static final Duration RECOVERY_PATIENCE = Duration.ofSeconds(60);
+
     private static final long CALM_MILLIS = 500;
-    private static final long POLL_MILLIS = 20;
 
     private final LocalCluster cluster;
-    private final ChainTimes times;
     private final RandomGenerator random;
     private final Consumer<String> progress;
 
-    public Nemesis(LocalCluster cluster, ChainTimes times, RandomGenerator random, Consumer<String> progress) {
+    public Nemesis(LocalCluster cluster, RandomGenerator random, Consumer<String> progress) {
         this.cluster = cluster;
-        this.times = times;
         this.random = random;
         this.progress = progress;
     }
 
     /** Throws if the cluster does not recover, or a node ends that was not told to. */
-    public Outcome apply(Fault fault, Duration longest) throws InterruptedException {
-        fault.prelude().run();
+    public Bout apply(List<Fault> faults, Duration longest) throws InterruptedException {
+        faults.forEach(fault -> fault.prelude().run());
         Thread.sleep(random.nextLong(CALM_MILLIS, 3 * CALM_MILLIS));
         long heldMillis = random.nextLong(longest.toMillis() / 8, longest.toMillis() + 1);
-        progress.accept("%s (%s) for %d ms".formatted(fault.form(), fault.victim(), heldMillis));
         long beginNanos = System.nanoTime();
-        fault.begin().run();
+        stagger(faults, longest, fault -> {
+            progress.accept("%s (%s) for %s%d ms"
+                    .formatted(fault.form(), fault.victim(), faults.size() > 1 ? "at least " : "", heldMillis));
+            fault.begin().run();
+        });
         Thread.sleep(heldMillis);
-        long endNanos = System.nanoTime();
-        fault.end().run();
+        List<Fault> ending = new ArrayList<>(faults);
+        Collections.shuffle(ending, random);
+        long[] endNanos = new long[1];
+        stagger(ending, longest, fault -> {
+            endNanos[0] = System.nanoTime();
+            fault.end().run();
+        });
         cluster.awaitHealthy(RECOVERY_PATIENCE);
-        long recoveredNanos = System.nanoTime();
-        while (!times.haveEnded(recoveredNanos)) {
-            if (System.nanoTime() - recoveredNanos > RECOVERY_PATIENCE.toNanos()) {
-                throw new IllegalStateException("the cluster says that it is healthy, but some chains do not end");
-            }
-            Thread.sleep(POLL_MILLIS);
+        return new Bout(beginNanos, endNanos[0], System.nanoTime());
+    }
+
+    /** The gaps let a fault strike while the cluster is still reacting to the last one. */
+    private void stagger(List<Fault> faults, Duration longest, Consumer<Fault> action) throws InterruptedException {
+        action.accept(faults.getFirst());
+        for (Fault fault : faults.subList(1, faults.size())) {
+            Thread.sleep(random.nextLong(longest.toMillis() / 4 + 1));
+            action.accept(fault);
         }
-        var outcome = new Outcome(
-                fault.form(),
-                heldMillis,
-                Duration.ofNanos(recoveredNanos - endNanos).toMillis(),
-                times.worstOverFloorMillis(beginNanos, recoveredNanos));
-        progress.accept("  worst chain %.0f ms over its floor; whole again %d ms after the fault"
-                .formatted(outcome.worstOverFloorMillis, outcome.recoveryMillis));
-        return outcome;
     }
 }

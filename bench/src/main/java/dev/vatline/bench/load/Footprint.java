@@ -1,6 +1,5 @@
-package dev.vatline.bench.promises;
+package dev.vatline.bench.load;
 
-import dev.vatline.bench.load.Nodes;
 import dev.vatline.cluster.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,17 +7,17 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * What a node takes up. Its heap has a fixed size and is touched from the start, so any growth in its resident memory is
- * off the heap.
+ * What a node takes up.
  *
  * @param heapBytes live objects, after a full collection
  */
-record Footprint(long heapBytes, long residentBytes, long diskBytes) {
-    static List<String> javaOptions(int heapMebibytes) {
+public record Footprint(long heapBytes, long residentBytes, long diskBytes) {
+    /** With these the heap has a fixed size and is touched from the start, so resident memory grows only off it. */
+    public static List<String> javaOptions(int heapMebibytes) {
         return List.of("-Xms" + heapMebibytes + "m", "-XX:+AlwaysPreTouch");
     }
 
-    static Footprint of(LocalNode node) {
+    public static Footprint of(LocalNode node) {
         return new Footprint(liveHeapBytes(node.process().orElseThrow()), node.residentBytes(), Nodes.diskBytes(node));
     }
 
