@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  * sampled. A restart would hide a leak on the heap, so one node in each region is never killed, and its heap is judged.
  */
 public final class Soak {
-    /** @param overlap how many faults may come at once */
+    /** What to run. Up to {@code overlap} faults come at once. */
     public record Settings(int nodes, Duration length, double jobsPerSecond, int overlap, long seed) {}
 
     private record Sample(long entries, long heapBytes, long diskBytes) {}

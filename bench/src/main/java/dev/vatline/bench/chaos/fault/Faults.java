@@ -29,7 +29,7 @@ public final class Faults {
     private final Map<FaultKind, Integer> turns = new EnumMap<>(FaultKind.class);
     private final List<UnaryOperator<Conditions>> weather = new ArrayList<>();
 
-    /** @param victims the nodes that may be picked on; the others suffer only what befalls a whole region or network */
+    /** Only the {@code victims} are picked on. Other nodes suffer only what befalls a whole region or network */
     public Faults(LocalCluster cluster, List<LocalNode> victims, List<FaultKind> kinds, RandomGenerator random) {
         this.cluster = cluster;
         this.victims = victims;
