@@ -1,16 +1,11 @@
 package dev.vatline.log.store;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import dev.vatline.kernel.bytes.Hashes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A key's latest change within one {@link Layer}. It is its own key in that layer's tables. */
 final class Cell implements Checkpoint.Change, Comparable<Cell> {
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final long MIXER = 0x9E37_79B9_7F4A_7C15L;
-
     private final byte[] key;
     private final int hash;
     byte @Nullable [] value;
@@ -20,7 +15,7 @@ final class Cell implements Checkpoint.Change, Comparable<Cell> {
 
     Cell(byte[] key) {
         this.key = key;
-        this.hash = hash(key);
+        this.hash = Hashes.of(key, 0, key.length);
     }
 
     Cell(Cell original) {
@@ -56,24 +51,5 @@ final class Cell implements Checkpoint.Change, Comparable<Cell> {
     @Override
     public int hashCode() {
         return hash;
-    }
-
-    /** Arrays.hashCode gives a million consecutive counters only about 16,000 hashes. */
-    private static int hash(byte[] key) {
-        long hash = key.length;
-        int offset = 0;
-        for (; offset + Long.BYTES <= key.length; offset += Long.BYTES) {
-            hash = mix(hash ^ (long) LONG.get(key, offset));
-        }
-        long tail = 0;
-        for (; offset < key.length; offset++) {
-            tail = tail << 8 | (key[offset] & 0xFF);
-        }
-        return (int) mix(hash ^ tail);
-    }
-
-    private static long mix(long value) {
-        long product = (value ^ value >>> 32) * MIXER;
-        return product ^ product >>> 32;
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The rows that changed between two checkpoints. A space is put in order only if somebody scans it. */
 final class Layer {
     /** A cell, its two arrays' headers, and its places in a hash table and perhaps a tree. */
-    private static final int CELL_BYTES = 128;
+    static final int CELL_BYTES = 128;
 
     private static final class Space {
         final HashMap<Cell, Cell> cells = new HashMap<>();

@@ -34,6 +34,7 @@ public final class Store {
     private final LogTuning tuning;
     private final Runnable onSaved;
     private final Gaps gaps = new Gaps();
+    private final Tails tails;
     private Layer active = new Layer();
     private @Nullable Frozen frozen;
     private @Nullable Checkpoint checkpoint;
@@ -57,6 +58,7 @@ public final class Store {
         this.opener = opener;
         this.tuning = tuning;
         this.onSaved = onSaved;
+        this.tails = new Tails(tuning.overlayBytes(), this::writeToLayer);
         this.frozenNanos = scope.nowNanos();
         this.tidiedNanos = frozenNanos;
     }
@@ -72,6 +74,7 @@ public final class Store {
 
     public byte @Nullable [] get(byte[] key) {
         Cell probe = new Cell(key);
+        tails.settle(probe.space());
         Cell cell = active.find(probe);
         if (cell == null && frozen != null) {
             cell = frozen.layer.find(probe);
@@ -84,6 +87,7 @@ public final class Store {
 
     /** With {@code keysOnly}, each row has an empty value, so that large ones are not all held at once. */
     public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, boolean keysOnly) {
+        tails.settle(from[0] & 0xFF);
         byte[] start = gaps.skip(from);
         if (limit <= 0 || start[0] != from[0] || Arrays.compareUnsigned(start, to) >= 0) {
             return List.of();
@@ -98,22 +102,21 @@ public final class Store {
 
     /** Writes a row, or deletes it if the value is null. */
     public void write(byte[] key, byte @Nullable [] value, boolean isInsert) {
-        Cell cell = new Cell(key);
-        Mark beneath = frozen == null ? mark : frozen.mark;
-        active.write(cell, value, isInsert || !beneath.spaces().get(cell.space()));
-        if (value != null) {
-            gaps.written(key);
-        }
+        tails.write(key, value, isInsert);
     }
 
     public View view() {
+        tails.settle();
         return new View(scope, active, frozen == null ? null : frozen.layer, checkpoint);
     }
 
     public void tick() {
-        if (checkpoint != null && scope.nowNanos() - tidiedNanos >= TIDY_NANOS) {
+        if (scope.nowNanos() - tidiedNanos >= TIDY_NANOS) {
             tidiedNanos = scope.nowNanos();
-            checkpoint.tidy();
+            tails.settle();
+            if (checkpoint != null) {
+                checkpoint.tidy();
+            }
         }
     }
 
@@ -137,6 +140,7 @@ public final class Store {
 
     /** Ends the layer being written, which must hold exactly the batches up to {@code position}. */
     public void freeze(Position position, Members members) {
+        tails.settle();
         BitSet spaces = (BitSet) mark.spaces().clone();
         IntStream.range(0, 256).filter(active::hasSpace).forEach(spaces::set);
         frozen = new Frozen(active, new Mark(position, members, spaces));
@@ -166,13 +170,24 @@ public final class Store {
     public long rollBack() {
         active = new Layer();
         loggedBytes = 0;
+        tails.clear();
         gaps.clear();
         frozen = isSaving ? frozen : null;
         return frozen == null ? checkpointIndex() : frozen.mark.position().index();
     }
 
+    private void writeToLayer(byte[] key, byte @Nullable [] value, boolean isInsert) {
+        Cell cell = new Cell(key);
+        Mark beneath = frozen == null ? mark : frozen.mark;
+        active.write(cell, value, isInsert || !beneath.spaces().get(cell.space()));
+        if (value != null) {
+            gaps.written(key);
+        }
+    }
+
     private boolean isLayerFull() {
-        return active.heapBytes() >= tuning.overlayBytes() || loggedBytes >= tuning.checkpointBytes();
+        return active.heapBytes() + tails.heapBytes() >= tuning.overlayBytes()
+                || loggedBytes >= tuning.checkpointBytes();
     }
 
     private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, boolean keysOnly) {

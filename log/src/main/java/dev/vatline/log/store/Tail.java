@@ -1,0 +1,122 @@
+package dev.vatline.log.store;
+
+import dev.vatline.kernel.bytes.Hashes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest small writes to one space, packed in the order that they came. Most rows are replaced or deleted before
+ * anyone reads them from the store, and those never cost an object or a visit to a {@link Layer}.
+ */
+final class Tail {
+    private static final int LARGEST_PART_BYTES = 255;
+
+    /** A write is its flags, the lengths of its key and value, and then those. */
+    private static final int HEAD_BYTES = 3;
+
+    /** The row was absent before this write, and before any that this one has replaced. */
+    private static final int INSERTS = 1;
+
+    private static final int DELETES = 2;
+    private static final int REPLACED = 4;
+
+    /** Doubled often enough, this stays below the size that G1 calls humongous, and starts to mark the heap for. */
+    private static final int FIRST_BYTES = 1000;
+
+    private static final int FULL_BYTES = 500 * FIRST_BYTES;
+
+    private byte[] packed = new byte[FIRST_BYTES];
+    private int size;
+    private int writes;
+
+    static boolean takes(byte[] key, byte @Nullable [] value) {
+        return key.length <= LARGEST_PART_BYTES && (value == null || value.length <= LARGEST_PART_BYTES);
+    }
+
+    /** The most that its writes could add to a layer. */
+    long heapBytes() {
+        return size + (long) writes * Layer.CELL_BYTES;
+    }
+
+    /** Whether this many tails like it would together be full, or could add more than a limit to a layer. */
+    boolean exceeds(long limitBytes, int times) {
+        return size * times > FULL_BYTES || heapBytes() * times > limitBytes;
+    }
+
+    void add(byte[] key, byte @Nullable [] value, boolean isInsert) {
+        int valueBytes = value == null ? 0 : value.length;
+        int end = size + HEAD_BYTES + key.length + valueBytes;
+        if (end > packed.length) {
+            packed = Arrays.copyOf(packed, 2 * packed.length);
+        }
+        packed[size] = (byte) (value == null ? DELETES : isInsert ? INSERTS : 0);
+        packed[size + 1] = (byte) key.length;
+        packed[size + 2] = (byte) valueBytes;
+        System.arraycopy(key, 0, packed, size + HEAD_BYTES, key.length);
+        if (value != null) {
+            System.arraycopy(value, 0, packed, end - valueBytes, valueBytes);
+        }
+        size = end;
+        writes++;
+    }
+
+    /** Keeps only the last write of each row, and none of a row that came and went. */
+    void condense() {
+        markReplaced();
+        int kept = 0;
+        writes = 0;
+        for (int at = 0, length; at < size; at += length) {
+            length = length(at);
+            if ((packed[at] & REPLACED) == 0 && packed[at] != (INSERTS | DELETES)) {
+                System.arraycopy(packed, at, packed, kept, length);
+                kept += length;
+                writes++;
+            }
+        }
+        size = kept;
+    }
+
+    /** Hands over every write, and is left empty. */
+    void drain(Batch.Reader reader) {
+        for (int at = 0; at < size; at += length(at)) {
+            int keyEnd = keyEnd(at);
+            reader.write(
+                    Arrays.copyOfRange(packed, at + HEAD_BYTES, keyEnd),
+                    (packed[at] & DELETES) != 0 ? null : Arrays.copyOfRange(packed, keyEnd, at + length(at)),
+                    (packed[at] & INSERTS) != 0);
+        }
+        size = 0;
+        writes = 0;
+    }
+
+    private void markReplaced() {
+        // Open addressing. Each bucket has a key's hash, and one more than the offset of its latest write.
+        long[] latest = new long[Integer.highestOneBit(3 * writes + 1)];
+        int mask = latest.length - 1;
+        for (int at = 0; at < size; at += length(at)) {
+            int hash = Hashes.of(packed, at + HEAD_BYTES, keyEnd(at));
+            int bucket = hash & mask;
+            for (long seen; (seen = latest[bucket]) != 0; bucket = (bucket + 1) & mask) {
+                int before = (int) seen - 1;
+                if ((int) (seen >>> Integer.SIZE) == hash && haveOneKey(before, at)) {
+                    packed[at] = (byte) ((packed[at] & DELETES) | (packed[before] & INSERTS));
+                    packed[before] = REPLACED;
+                    break;
+                }
+            }
+            latest[bucket] = (long) hash << Integer.SIZE | (at + 1);
+        }
+    }
+
+    private boolean haveOneKey(int one, int other) {
+        return Arrays.equals(packed, one + HEAD_BYTES, keyEnd(one), packed, other + HEAD_BYTES, keyEnd(other));
+    }
+
+    private int keyEnd(int at) {
+        return at + HEAD_BYTES + (packed[at + 1] & 0xFF);
+    }
+
+    private int length(int at) {
+        return keyEnd(at) - at + (packed[at + 2] & 0xFF);
+    }
+}
