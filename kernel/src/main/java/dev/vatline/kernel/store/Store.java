@@ -135,7 +135,7 @@ public final class Store {
         changes++;
     }
 
-    <V> byte[] encode(V value, BiConsumer<V, Encoder> writer) {
+    public <V> byte[] encode(V value, BiConsumer<V, Encoder> writer) {
         writer.accept(value, encoder);
         return encoder.finish();
     }

@@ -25,7 +25,10 @@ public final class Table<V> {
     private final Function<Decoder, V> reader;
     private final Slots<V> cache = new Slots<>();
     private final List<Slot<V>> dirty = new ArrayList<>();
-    private final List<Slot<V>> addedOrRemoved = new ArrayList<>();
+
+    /** Since the last scan in this batch. Null if there has been none. */
+    private @Nullable List<Slot<V>> addedOrRemoved;
+
     private long size;
     private long cachedSize;
     private long cachedBytes;
@@ -76,7 +79,7 @@ public final class Table<V> {
         size++;
         cachedSize++;
         markDirty(slot);
-        addedOrRemoved.add(slot);
+        noteAddedOrRemoved(slot);
         return value;
     }
 
@@ -112,7 +115,7 @@ public final class Table<V> {
         cachedSize--;
         if (slot.isStored) {
             markDirty(slot);
-            addedOrRemoved.add(slot);
+            noteAddedOrRemoved(slot);
         } else {
             cache.remove(slot);
         }
@@ -125,12 +128,12 @@ public final class Table<V> {
             return List.of();
         }
         // These stay dirty: whoever has one of their values may not have finished with it.
-        for (Slot<V> slot : addedOrRemoved) {
+        for (Slot<V> slot : addedOrRemoved == null ? dirty : addedOrRemoved) {
             if (slot.isStored != (slot.value != null)) {
                 write(slot);
             }
         }
-        addedOrRemoved.clear();
+        addedOrRemoved = new ArrayList<>();
         return store
                 .rows()
                 .keys(Key.toBytes(space, from.major(), from.minor()), Key.toBytes(space, to.major(), to.minor()), limit)
@@ -161,7 +164,7 @@ public final class Table<V> {
             slot.isDirty = false;
         }
         dirty.clear();
-        addedOrRemoved.clear();
+        addedOrRemoved = null;
         while (cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES) {
             cachedBytes -= cache.evict().sizeBytes;
             cachedSize--;
@@ -201,6 +204,12 @@ public final class Table<V> {
             slot.isDirty = true;
             dirty.add(slot);
             store.noteChange();
+        }
+    }
+
+    private void noteAddedOrRemoved(Slot<V> slot) {
+        if (addedOrRemoved != null) {
+            addedOrRemoved.add(slot);
         }
     }
 

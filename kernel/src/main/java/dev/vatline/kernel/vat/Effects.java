@@ -42,7 +42,7 @@ final class Effects {
      * @return whether a tail call has taken it over
      */
     boolean apply(Actor actor, List<Act> acts, Outcome outcome, @Nullable Reply reply) {
-        List<Act> messages = new ArrayList<>();
+        List<Act> messages = new ArrayList<>(acts.size());
         for (Act act : acts) {
             switch (act) {
                 case Act.Send _, Act.Resolve _, Act.AwaitRoom _, Act.Renew _ -> messages.add(act);
@@ -72,7 +72,8 @@ final class Effects {
                 continue;
             }
             Act.Send last = first;
-            List<Value> chain = new ArrayList<>(List.of(first.message()));
+            List<Value> chain = new ArrayList<>(1);
+            chain.add(first.message());
             long sizeBytes = first.message().sizeBytes();
             while (i + 1 < messages.size()
                     && messages.get(i + 1) instanceof Act.Send next

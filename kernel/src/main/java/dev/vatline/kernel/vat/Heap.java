@@ -2,7 +2,6 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -56,13 +55,7 @@ final class Heap {
 
     @Nullable
     Value row(long owner, byte[] key) {
-        Value row = recent.get(owner, key);
-        if (row == null) {
-            byte[] bytes = store.rows().get(key(owner, key));
-            row = bytes == null ? null : Decoder.whole(bytes, Value::read);
-            recent.put(owner, key, row);
-        }
-        return row;
+        return row(key(owner, key));
     }
 
     List<Delivery.SavedRow> rows(long owner, byte[] from, byte[] to, int limit, boolean descending) {
@@ -85,20 +78,21 @@ final class Heap {
 
     /** Saves a row, or deletes it if {@code row} is null. */
     void put(long vat, long owner, byte[] key, @Nullable Value row) {
-        Value old = row(owner, key);
-        recent.put(owner, key, row);
+        byte[] whole = key(owner, key);
+        Value old = row(whole);
         clists.replace(vat, owner, old, row);
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
         if (row != null) {
-            Encoder out = new Encoder(row.sizeBytes() + 16);
-            row.write(out);
+            byte[] bytes = store.encode(row, Value::write);
+            recent.put(whole, bytes);
             if (old == null) {
-                store.rowsToChange().insert(key(owner, key), out.finish());
+                store.rowsToChange().insert(whole, bytes);
             } else {
-                store.rowsToChange().put(key(owner, key), out.finish());
+                store.rowsToChange().put(whole, bytes);
             }
         } else if (old != null) {
-            store.rowsToChange().delete(key(owner, key));
+            recent.put(whole, null);
+            store.rowsToChange().delete(whole);
         }
     }
 
@@ -112,6 +106,16 @@ final class Heap {
             }
         }
         return keys.size() == STEP_ROWS;
+    }
+
+    private @Nullable Value row(byte[] whole) {
+        Value row = recent.get(whole);
+        byte[] bytes = row == null ? store.rows().get(whole) : null;
+        if (bytes == null) {
+            return row;
+        }
+        recent.put(whole, bytes);
+        return Decoder.whole(bytes, Value::read);
     }
 
     private List<Delivery.SavedRow> scan(byte[] from, byte[] to, int limit, boolean descending) {

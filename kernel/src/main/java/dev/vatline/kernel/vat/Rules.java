@@ -4,13 +4,12 @@ import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.NameIndex;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Value;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the acts of one turn or request, before any is applied. This is what confines a vat to its c-list. */
@@ -30,8 +29,8 @@ final class Rules {
 
     private final Actor actor;
     private final Rights rights;
-    private final Set<Long> made = new HashSet<>();
-    private final Set<Long> roots = new HashSet<>();
+    private final NameIndex made = new NameIndex();
+    private final NameIndex roots = new NameIndex();
     private long sizeBytes;
     private Outcome.@Nullable Failure breach;
 
@@ -102,7 +101,7 @@ final class Rules {
                 make(await.id(), Names.Kind.RECORD);
                 touch(await.object());
                 check(await.message());
-                check(new Value(Value.EMPTY.bytes(), await.promises()));
+                check(Long.BYTES * await.promises().length, await.promises());
             }
             case Act.AwaitCut await -> {
                 make(await.id(), Names.Kind.RECORD);
@@ -165,9 +164,10 @@ final class Rules {
 
     private void make(long name, Names.Kind kind) {
         require(
-                Names.kind(name) == kind && rights.isFresh(name) && made.add(name),
+                Names.kind(name) == kind && rights.isFresh(name) && !made.contains(name),
                 "is not a fresh name of the right kind",
                 name);
+        made.add(name);
     }
 
     private void touch(long object) {

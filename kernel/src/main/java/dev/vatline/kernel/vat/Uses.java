@@ -1,14 +1,15 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.NameIndex;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** How one turn uses the results of its own sends. That decides how much of the protocol each result needs. */
 final class Uses {
@@ -26,14 +27,15 @@ final class Uses {
         }
     }
 
-    private final Map<Long, Use> results = new HashMap<>();
+    private final NameIndex results = new NameIndex();
+    private final List<Use> uses = new ArrayList<>(1);
 
     /** {@code canTailCall} says whether the turn's reply could be handed on to one of its sends. */
     Uses(List<Act> acts, Outcome outcome, boolean canTailCall) {
         for (Act act : acts) {
             note(act);
         }
-        if (canTailCall && outcome instanceof Outcome.Reference(long name) && results.containsKey(name)) {
+        if (canTailCall && outcome instanceof Outcome.Reference(long name) && results.contains(name)) {
             of(name).isReturned = true;
         } else {
             escape(outcome.references());
@@ -41,19 +43,24 @@ final class Uses {
     }
 
     Use of(long result) {
-        return Objects.requireNonNull(results.get(result));
+        return Objects.requireNonNull(find(result));
+    }
+
+    private @Nullable Use find(long name) {
+        int index = results.indexOf(name);
+        return index == NameIndex.ABSENT ? null : uses.get(index);
     }
 
     private void note(Act act) {
         switch (act) {
             case Act.Send send -> {
-                Use target = results.get(send.target());
+                Use target = find(send.target());
                 if (target != null) {
                     target.calls++;
                 }
                 escape(send.message().references());
                 if (send.result() != Names.NONE) {
-                    results.put(send.result(), new Use());
+                    uses.add(results.add(send.result()), new Use());
                 }
             }
             case Act.Await await -> note(await);
@@ -86,10 +93,13 @@ final class Uses {
             escape(await.message().references());
             return;
         }
-        long[] awaited = await.promises().clone();
-        Arrays.sort(awaited);
+        long[] awaited = await.promises();
+        if (awaited.length > 1) {
+            awaited = awaited.clone();
+            Arrays.sort(awaited);
+        }
         for (long name : awaited) {
-            Use use = results.get(name);
+            Use use = find(name);
             if (use != null) {
                 use.isAwaited = true;
             }
@@ -103,7 +113,7 @@ final class Uses {
 
     private void escape(long... names) {
         for (long name : names) {
-            Use use = results.get(name);
+            Use use = find(name);
             if (use != null) {
                 use.escapes = true;
             }
