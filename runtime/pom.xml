@@ -20,12 +20,9 @@
       <artifactId>vatline-kernel</artifactId>
     </dependency>
     <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>tools.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-cbor</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

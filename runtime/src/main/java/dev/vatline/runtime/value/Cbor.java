@@ -3,13 +3,36 @@ package dev.vatline.runtime.value;
 import dev.vatline.kernel.turn.Limits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.TokenStreamFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
-import tools.jackson.dataformat.cbor.CBORFactory;
 
-/** The tags and limits of the values' encoding, which is CBOR. */
+/** The codes and limits of the values' encoding, which is CBOR (RFC 8949) without its chunked strings and half floats. */
 final class Cbor {
+    /** The part of an item's first byte that is one of the major types below. */
+    static final int MAJOR_BITS = 0xE0;
+
+    static final int UNSIGNED = 0x00;
+    static final int NEGATIVE = 0x20;
+    static final int BYTES = 0x40;
+    static final int TEXT = 0x60;
+    static final int LIST = 0x80;
+    static final int FIELDS = 0xA0;
+    static final int TAG = 0xC0;
+
+    /** In the rest of that byte, this and the next three say that 1, 2, 4 or 8 bytes follow. */
+    static final int ONE_BYTE = 24;
+
+    static final int INDEFINITE = 31;
+
+    static final int FALSE = 0xF4;
+    static final int TRUE = 0xF5;
+    static final int NULL = 0xF6;
+    static final int FLOAT = 0xFA;
+    static final int DOUBLE = 0xFB;
+    static final int BREAK = 0xFF;
+
+    static final int BIG_UNSIGNED_TAG = 2;
+    static final int BIG_NEGATIVE_TAG = 3;
+    static final int DECIMAL_TAG = 4;
+
     /** On an index into the value's references. */
     static final int REFERENCE_TAG = 39;
 
@@ -31,16 +54,6 @@ final class Cbor {
 
     private static final int MAX_SCALE = 10_000;
 
-    static final CBORFactory FACTORY = CBORFactory.builder()
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(MAX_DEPTH)
-                    .maxNameLength(Limits.VALUE_BYTES)
-                    .maxStringLength(Limits.VALUE_BYTES)
-                    .build())
-            .build();
-
     private Cbor() {}
 
     static BigDecimal bounded(BigDecimal number) {
@@ -57,6 +70,15 @@ final class Cbor {
                     ValueException.Kind.TOO_LARGE, "a number has more than " + MAX_NUMBER_BITS + " bits");
         }
         return number;
+    }
+
+    static ValueException malformed(String problem) {
+        return new ValueException(ValueException.Kind.MALFORMED, problem);
+    }
+
+    static ValueException tooLarge() {
+        return new ValueException(
+                ValueException.Kind.TOO_LARGE, "a value is larger than " + (Limits.VALUE_BYTES >> 20) + " MiB");
     }
 
     static ValueException tooManyItems() {

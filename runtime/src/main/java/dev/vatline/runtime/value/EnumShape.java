@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonToken;
 
 /** An enum, whose constants are written by name. */
 public final class EnumShape implements Shape {
@@ -75,7 +74,7 @@ public final class EnumShape implements Shape {
 
     @Override
     public Object read(ValueReader in) {
-        return in.token() == JsonToken.START_OBJECT ? readFields(in) : constant(in.text());
+        return in.token() == Token.FIELDS ? readFields(in) : constant(in.text());
     }
 
     Object readFields(ValueReader in) {

@@ -4,14 +4,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonToken;
 
 /** A map. It is written as fields if its keys are strings, and otherwise as a list of pairs. */
 public record MapShape(boolean sorted, Shape key, Shape value) implements Shape {
     @Override
     public Object read(ValueReader in) {
         Map<@Nullable Object, @Nullable Object> map = ofAbsent();
-        if (in.token() == JsonToken.START_OBJECT) {
+        if (in.token() == Token.FIELDS) {
             for (String name = in.nextField(); name != null; name = in.nextField()) {
                 if (key != Scalar.STRING && key != Scalar.ANY) {
                     throw ValueException.wrongType("expected " + describe() + " as a list of [key, value] pairs");
@@ -20,7 +19,7 @@ public record MapShape(boolean sorted, Shape key, Shape value) implements Shape 
             }
             return map;
         }
-        in.expect(JsonToken.START_ARRAY, "a map");
+        in.expect(Token.LIST, "a map");
         while (in.nextItem()) {
             in.startList();
             Object entryKey = in.nextValue(key);

@@ -7,8 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonToken;
 
 /** Reads values without their types or their holder, to show them to an operator. */
 public final class PlainValues {
@@ -25,13 +23,13 @@ public final class PlainValues {
             return ValueReader.read(new Value(start, Value.EMPTY.references()), in -> {
                 in.startList();
                 while (in.nextItem()) {
-                    if (in.token() == JsonToken.VALUE_STRING) {
+                    if (in.token() == Token.TEXT) {
                         return in.text();
                     }
                 }
                 return "?";
             });
-        } catch (ValueException | JacksonException _) {
+        } catch (ValueException _) {
             return "?";
         }
     }
@@ -41,21 +39,21 @@ public final class PlainValues {
             return Map.of("$reference", Names.show(in.name()));
         }
         return switch (in.token()) {
-            case START_ARRAY -> {
+            case LIST -> {
                 List<@Nullable Object> items = new ArrayList<>();
                 while (in.nextItem()) {
                     items.add(item(in));
                 }
                 yield items;
             }
-            case START_OBJECT -> {
+            case FIELDS -> {
                 Map<String, @Nullable Object> fields = new LinkedHashMap<>();
                 for (String name = in.nextField(); name != null; name = in.nextField()) {
                     fields.put(name, item(in));
                 }
                 yield fields;
             }
-            case VALUE_NULL -> null;
+            case NULL, SETTLED_NULL -> null;
             default -> in.value(Scalar.ANY);
         };
     }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonToken;
 
 /** A record, read by its components' names. Unknown ones are skipped, and missing ones are empty, zero or null. */
 public final class RecordShape implements Shape {
@@ -49,7 +48,7 @@ public final class RecordShape implements Shape {
 
     @Override
     public Object read(ValueReader in) {
-        in.expect(JsonToken.START_OBJECT, "the fields of " + describe());
+        in.expect(Token.FIELDS, "the fields of " + describe());
         return readFields(in);
     }
 
@@ -57,8 +56,9 @@ public final class RecordShape implements Shape {
         List<Shape> shapes = components();
         @Nullable Object[] values = new Object[shapes.size()];
         boolean[] present = new boolean[values.length];
-        for (String name = in.nextField(); name != null; name = in.nextField()) {
-            int index = record.names().indexOf(name);
+        int index = -1;
+        for (String name; (name = in.nextField(record.label(index + 1))) != null; ) {
+            index = record.names().indexOf(name);
             if (index < 0) {
                 in.skip();
                 continue;

@@ -20,6 +20,7 @@ public final class RecordType {
     private final Class<?> type;
     private final @Nullable String tag;
     private final List<String> names = new ArrayList<>();
+    private final Label[] labels;
     private final Field[] fields;
     private final MethodHandle constructor;
 
@@ -27,6 +28,7 @@ public final class RecordType {
         this.type = type;
         this.tag = SealedShape.tagOf(type);
         RecordComponent[] components = type.getRecordComponents();
+        labels = new Label[components.length];
         fields = new Field[components.length];
         Class<?>[] parameters = new Class<?>[components.length];
         try {
@@ -36,6 +38,7 @@ public final class RecordType {
                     throw ValueException.unsupported(type.getSimpleName() + " has two components saved as " + name);
                 }
                 names.add(name);
+                labels[i] = new Label(name);
                 fields[i] = type.getDeclaredField(components[i].getName());
                 fields[i].setAccessible(true);
                 parameters[i] = components[i].getType();
@@ -53,6 +56,12 @@ public final class RecordType {
     /** The saved names of the components, in order. */
     public List<String> names() {
         return names;
+    }
+
+    /** Null past the last component. */
+    @Nullable
+    Label label(int index) {
+        return index < labels.length ? labels[index] : null;
     }
 
     public @Nullable Object component(Object record, int index) {
@@ -77,7 +86,7 @@ public final class RecordType {
             out.field(Cbor.TYPE_FIELD, tag);
         }
         for (int i = 0; i < fields.length; i++) {
-            out.field(names.get(i), component(record, i));
+            out.field(labels[i], component(record, i));
         }
         out.endFields();
     }

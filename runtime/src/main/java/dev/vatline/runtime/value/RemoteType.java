@@ -9,7 +9,6 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.Type;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,7 +45,7 @@ public final class RemoteType {
 
     private final Class<?> type;
     private final Class<?>[] interfaces;
-    private final Map<String, RemoteMethod> bySavedName = new TreeMap<>();
+    private final Map<String, RemoteMethod> bySavedName = new HashMap<>();
     private final Map<String, RemoteMethod> byJavaName = new HashMap<>();
 
     private RemoteType(Class<?> type) {
@@ -100,7 +99,7 @@ public final class RemoteType {
 
     /** By the names in messages. */
     public Map<String, RemoteMethod> methods() {
-        return Collections.unmodifiableMap(bySavedName);
+        return new TreeMap<>(bySavedName);
     }
 
     public RemoteMethod method(Method method) {
@@ -126,7 +125,8 @@ public final class RemoteType {
         if (method == null) {
             throw new ValueException(
                     ValueException.Kind.UNKNOWN_METHOD,
-                    type.getSimpleName() + " has no method " + Values.quote(name) + "; it has " + bySavedName.keySet());
+                    type.getSimpleName() + " has no method " + Values.quote(name) + "; it has "
+                            + methods().keySet());
         }
         return new Call(method, method.readArguments(in));
     }

@@ -25,9 +25,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.dataformat.cbor.CBORParser;
 
 /** The shapes that have no parts. Times and UUIDs are written in their standard text forms. */
 public enum Scalar implements Shape {
@@ -85,15 +82,13 @@ public enum Scalar implements Shape {
     public @Nullable Object read(ValueReader in) {
         return switch (this) {
             case BOOLEAN -> {
-                if (!in.token().isBoolean()) {
-                    throw in.mismatch("a boolean");
-                }
-                yield in.token() == JsonToken.VALUE_TRUE;
+                in.expect(Token.BOOLEAN, "a boolean");
+                yield in.cbor().longValue() == 1;
             }
             case BYTE, SHORT, INT, LONG -> narrow(whole(in));
             case BIG_INTEGER -> {
-                in.expect(JsonToken.VALUE_NUMBER_INT, "a whole number");
-                yield Cbor.bounded(in.parser().getBigIntegerValue());
+                in.expect(Token.WHOLE, "a whole number");
+                yield in.cbor().bigInteger();
             }
             case BIG_DECIMAL -> decimal(number(in));
             case FLOAT -> Float.valueOf(number(in).floatValue());
@@ -148,13 +143,11 @@ public enum Scalar implements Shape {
     }
 
     private long whole(ValueReader in) {
-        in.expect(JsonToken.VALUE_NUMBER_INT, "a whole number");
-        CBORParser parser = in.parser();
-        if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-                && parser.getBigIntegerValue().bitLength() >= Long.SIZE) {
+        in.expect(Token.WHOLE, "a whole number");
+        if (!in.cbor().fitsLong()) {
             throw doesNotFit();
         }
-        return parser.getLongValue();
+        return in.cbor().longValue();
     }
 
     /** A number as this shape, which is one of the four primitive whole numbers. */
@@ -176,15 +169,10 @@ public enum Scalar implements Shape {
     }
 
     private static Number number(ValueReader in) {
-        if (!in.token().isNumeric() || in.isReference()) {
-            throw in.mismatch("a number");
+        if (in.token() != Token.WHOLE) {
+            in.expect(Token.FRACTION, "a number");
         }
-        return switch (in.parser().getNumberValueExact()) {
-            case BigDecimal decimal -> Cbor.bounded(decimal);
-            case BigInteger whole -> Cbor.bounded(whole);
-            case Integer whole -> Long.valueOf(whole);
-            case Number other -> other;
-        };
+        return in.cbor().number();
     }
 
     private static BigDecimal decimal(Number number) {
@@ -197,13 +185,9 @@ public enum Scalar implements Shape {
     }
 
     private static byte[] bytes(ValueReader in) {
-        if (in.token() != JsonToken.VALUE_STRING) {
-            in.expect(JsonToken.VALUE_EMBEDDED_OBJECT, "bytes");
-            byte[] bytes = in.parser().getBinaryValue();
-            if (bytes == null) {
-                throw in.mismatch("a byte string");
-            }
-            return bytes;
+        if (in.token() != Token.TEXT) {
+            in.expect(Token.BYTES, "bytes");
+            return in.cbor().bytes();
         }
         try {
             return Base64.getDecoder().decode(in.text());
@@ -219,12 +203,12 @@ public enum Scalar implements Shape {
                     : new NamedPromise<>(in.handle(), ANY);
         }
         return switch (in.token()) {
-            case VALUE_NULL -> Promise.done();
-            case VALUE_TRUE, VALUE_FALSE -> BOOLEAN.read(in);
-            case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> number(in);
-            case VALUE_STRING -> in.text();
-            case START_ARRAY -> new ItemsShape(List.class, ANY).read(in);
-            case START_OBJECT -> new MapShape(false, STRING, ANY).read(in);
+            case NULL, SETTLED_NULL -> Promise.done();
+            case BOOLEAN -> BOOLEAN.read(in);
+            case WHOLE, FRACTION -> number(in);
+            case TEXT -> in.text();
+            case LIST -> new ItemsShape(List.class, ANY).read(in);
+            case FIELDS -> new MapShape(false, STRING, ANY).read(in);
             default -> bytes(in);
         };
     }

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonToken;
 
 /**
  * A sealed interface whose cases are records and enums. Each writes its simple name as its first field.
@@ -66,7 +65,7 @@ public record SealedShape(Class<?> type, Map<String, Shape> cases) implements Sh
 
     @Override
     public Object read(ValueReader in) {
-        in.expect(JsonToken.START_OBJECT, "the fields of " + describe());
+        in.expect(Token.FIELDS, "the fields of " + describe());
         Shape shape = Cbor.TYPE_FIELD.equals(in.nextField()) ? cases.get(in.text()) : null;
         return switch (shape) {
             case RecordShape record -> record.readFields(in);

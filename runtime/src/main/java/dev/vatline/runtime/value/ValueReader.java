@@ -4,20 +4,15 @@ import dev.vatline.kernel.turn.Value;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.dataformat.cbor.CBORParser;
 
 /** Reads one value. It stands on the first token of the item that is read next. */
 public final class ValueReader {
-    private final CBORParser in;
+    private final CborReader in;
     private final long[] references;
     private final @Nullable Scope scope;
     private int items;
 
-    private ValueReader(CBORParser in, long[] references, @Nullable Scope scope) {
+    private ValueReader(CborReader in, long[] references, @Nullable Scope scope) {
         this.in = in;
         this.references = references;
         this.scope = scope;
@@ -26,17 +21,9 @@ public final class ValueReader {
     /** What {@code content} reads from a value. Any fault in the bytes is a {@link ValueException}. */
     public static <T extends @Nullable Object> T read(
             Value value, @Nullable Scope scope, Function<ValueReader, T> content) {
-        try (CBORParser in = (CBORParser) Cbor.FACTORY.createParser(ObjectReadContext.empty(), value.bytes())) {
-            ValueReader reader = new ValueReader(in, value.references(), scope);
-            reader.next();
-            return content.apply(reader);
-        } catch (StreamConstraintsException error) {
-            throw error.getOriginalMessage().contains("nesting")
-                    ? Cbor.tooDeep()
-                    : new ValueException(ValueException.Kind.TOO_LARGE, error.getOriginalMessage());
-        } catch (JacksonException error) {
-            throw new ValueException(ValueException.Kind.MALFORMED, error.getOriginalMessage());
-        }
+        ValueReader reader = new ValueReader(new CborReader(value.bytes()), value.references(), scope);
+        reader.in.next();
+        return content.apply(reader);
     }
 
     /** As above, for content that asks for no handle. */
@@ -47,7 +34,7 @@ public final class ValueReader {
     /** Reads the current item. */
     public @Nullable Object value(Shape shape) {
         count();
-        return isNull() && in.getCurrentTag() != Cbor.SETTLED_NULL_TAG ? shape.ofNull() : shape.read(this);
+        return token() == Token.NULL ? shape.ofNull() : shape.read(this);
     }
 
     /** Moves to the next item of a list, and reads it. */
@@ -59,31 +46,38 @@ public final class ValueReader {
     }
 
     public String nextText() {
-        next();
+        in.next();
         return text();
     }
 
     public void startList() {
-        expect(JsonToken.START_ARRAY, "a list");
+        expect(Token.LIST, "a list");
     }
 
     /** Moves to the next item of a list, unless it has ended. */
     public boolean nextItem() {
-        return next() != JsonToken.END_ARRAY;
+        return in.next() != Token.END;
     }
 
     public void startFields() {
-        expect(JsonToken.START_OBJECT, "fields");
+        expect(Token.FIELDS, "fields");
     }
 
     /** Moves to the next field's value and returns its name, or null after the last. */
     public @Nullable String nextField() {
-        if (next() == JsonToken.END_OBJECT) {
-            return null;
+        return in.next() == Token.END ? null : valueOf(text());
+    }
+
+    /** As above, and quicker if the field is the likely one. */
+    public @Nullable String nextField(@Nullable Label likely) {
+        return likely != null && in.takes(likely) ? valueOf(likely.text()) : nextField();
+    }
+
+    private String valueOf(String field) {
+        if (in.next() == Token.END) {
+            throw Cbor.malformed("a field has no value");
         }
-        String name = in.currentName();
-        next();
-        return name;
+        return field;
     }
 
     /** What stands for an item that is not there. */
@@ -100,15 +94,15 @@ public final class ValueReader {
     }
 
     void skip() {
-        in.skipChildren();
+        in.skip();
     }
 
     public boolean isNull() {
-        return in.hasToken(JsonToken.VALUE_NULL);
+        return token() == Token.NULL || token() == Token.SETTLED_NULL;
     }
 
     boolean isReference() {
-        return in.getCurrentTag() == Cbor.REFERENCE_TAG && in.hasToken(JsonToken.VALUE_NUMBER_INT);
+        return token() == Token.REFERENCE;
     }
 
     /** The name that the current reference mentions. */
@@ -116,11 +110,11 @@ public final class ValueReader {
         if (!isReference()) {
             throw mismatch("a reference");
         }
-        int index = in.getIntValue();
+        long index = in.longValue();
         if (index < 0 || index >= references.length) {
-            throw new ValueException(ValueException.Kind.MALFORMED, "a reference is not in the value's table");
+            throw Cbor.malformed("a reference is not in the value's table");
         }
-        return references[index];
+        return references[(int) index];
     }
 
     Handle handle() {
@@ -128,43 +122,25 @@ public final class ValueReader {
     }
 
     String text() {
-        expect(JsonToken.VALUE_STRING, "a string");
-        return in.getString();
+        expect(Token.TEXT, "a string");
+        return in.text();
     }
 
-    JsonToken token() {
-        return in.currentToken();
+    Token token() {
+        return in.token();
     }
 
-    CBORParser parser() {
+    CborReader cbor() {
         return in;
     }
 
-    void expect(JsonToken token, String expected) {
-        if (!in.hasToken(token) || isReference()) {
+    void expect(Token token, String expected) {
+        if (token() != token) {
             throw mismatch(expected);
         }
     }
 
     ValueException mismatch(String expected) {
-        String found = switch (token()) {
-            case VALUE_NUMBER_INT -> isReference() ? "a reference" : "a whole number";
-            case VALUE_NUMBER_FLOAT -> "a fraction";
-            case VALUE_STRING -> "a string";
-            case VALUE_TRUE, VALUE_FALSE -> "a boolean";
-            case VALUE_EMBEDDED_OBJECT -> "bytes";
-            case START_ARRAY -> "a list";
-            case START_OBJECT -> "fields";
-            default -> "nothing";
-        };
-        return ValueException.wrongType("expected " + expected + ", but got " + found);
-    }
-
-    private JsonToken next() {
-        JsonToken token = in.nextToken();
-        if (token == null) {
-            throw new ValueException(ValueException.Kind.MALFORMED, "the value ends too soon");
-        }
-        return token;
+        return ValueException.wrongType("expected " + expected + ", but got " + token().description);
     }
 }

@@ -4,8 +4,8 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.api.spi.Ready;
 import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.NameIndex;
 import dev.vatline.kernel.turn.Value;
-import java.io.OutputStream;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -15,7 +15,6 @@ import java.time.temporal.TemporalAmount;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -24,90 +23,82 @@ import java.util.SortedSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.dataformat.cbor.CBORGenerator;
 
 /** Writes one value. What is written follows from the objects themselves; only reading needs declared types. */
 public final class ValueWriter {
-    private static final int REFERENCES_SEARCHED_IN_LINE = 16;
+
+    /** Null while it is in use, and after a failure has left something in it. */
+    private static final ThreadLocal<@Nullable CborWriter[]> SPARE = ThreadLocal.withInitial(() -> new CborWriter[1]);
 
     private final Scope scope;
-    private final Bounded bytes = new Bounded();
-    private final CBORGenerator out;
-    private long[] references = Value.EMPTY.references();
-    private int referenceCount;
-    private @Nullable Map<Long, Integer> referenceIndexes;
+    private final CborWriter out;
+    private final NameIndex references = new NameIndex();
     private int depth;
     private int itemCount;
 
-    private ValueWriter(Scope scope) {
+    private ValueWriter(Scope scope, CborWriter out) {
         this.scope = scope;
-        this.out = (CBORGenerator) Cbor.FACTORY.createGenerator(ObjectWriteContext.empty(), bytes);
+        this.out = out;
     }
 
     /** The value that {@code content} writes. */
     public static Value write(Scope scope, Consumer<ValueWriter> content) {
-        ValueWriter writer = new ValueWriter(scope);
-        try {
-            content.accept(writer);
-            writer.out.close();
-        } catch (JacksonException error) {
-            throw error.getCause() instanceof ValueException cause
-                    ? cause
-                    : new ValueException(ValueException.Kind.MALFORMED, error.getOriginalMessage());
-        }
-        long[] names = writer.references;
-        Value value = new Value(
-                writer.bytes.finish(),
-                names.length == writer.referenceCount ? names : Arrays.copyOf(names, writer.referenceCount));
+        @Nullable CborWriter[] spare = SPARE.get();
+        CborWriter out = spare[0] == null ? new CborWriter() : spare[0];
+        spare[0] = null;
+        ValueWriter writer = new ValueWriter(scope, out);
+        content.accept(writer);
+        Value value = new Value(out.finish(), writer.references.finish());
+        spare[0] = out;
         if (value.sizeBytes() > Limits.VALUE_BYTES) {
-            throw tooLarge();
+            throw Cbor.tooLarge();
         }
         return value;
     }
 
     public void startList(int size) {
         descend();
-        out.writeStartArray(null, size);
+        out.head(Cbor.LIST, size);
     }
 
     public void endList() {
         depth--;
-        out.writeEndArray();
     }
 
     public void startFields() {
         descend();
-        out.writeStartObject();
+        out.single(Cbor.FIELDS | Cbor.INDEFINITE);
     }
 
     public void field(String name, @Nullable Object value) {
-        out.writeName(name);
+        out.text(name);
+        value(value);
+    }
+
+    public void field(Label name, @Nullable Object value) {
+        out.raw(name.encoded());
         value(value);
     }
 
     public void endFields() {
         depth--;
-        out.writeEndObject();
+        out.single(Cbor.BREAK);
     }
 
     /** Makes the value keep a name that its bytes do not mention. */
     public void keep(long name) {
-        indexOf(name);
+        references.add(name);
     }
 
     public void value(@Nullable Object value) {
-        if (++itemCount > Cbor.MAX_ITEMS) {
-            throw Cbor.tooManyItems();
-        }
+        count();
         switch (value) {
-            case null -> out.writeNull();
-            case String text -> out.writeString(text);
-            case Long number -> out.writeNumber(number.longValue());
-            case Integer number -> out.writeNumber(number.intValue());
-            case byte[] data -> out.writeBinary(data);
-            case Boolean flag -> out.writeBoolean(flag);
+            case null -> out.single(Cbor.NULL);
+            case String text -> out.text(text);
+            case Long number -> out.number(number.longValue());
+            case Integer number -> out.number(number.longValue());
+            case byte[] data -> out.bytes(Cbor.BYTES, data);
+            case Boolean flag -> out.single(flag ? Cbor.TRUE : Cbor.FALSE);
             case Ready.Fulfilled<?> promise -> settled(promise.value());
             case Remote remote -> reference(References.exported(remote, scope));
             case NamedResolver<?> resolver -> reference(resolver.handle());
@@ -122,19 +113,19 @@ public final class ValueWriter {
 
     private void rareValue(Object value) {
         switch (value) {
-            case Double number -> out.writeNumber(number.doubleValue());
-            case Float number -> out.writeNumber(number.floatValue());
-            case Short number -> out.writeNumber(number.intValue());
-            case Byte number -> out.writeNumber(number.intValue());
-            case Character character -> out.writeString(character.toString());
+            case Double number -> out.number(number.doubleValue());
+            case Float number -> out.number(number.floatValue());
+            case Short number -> out.number(number.longValue());
+            case Byte number -> out.number(number.longValue());
+            case Character character -> out.text(character.toString());
             case BigDecimal number -> {
                 descend();
-                out.writeNumber(Cbor.bounded(number));
+                out.number(Cbor.bounded(number));
                 depth--;
             }
-            case BigInteger number -> out.writeNumber(Cbor.bounded(number));
+            case BigInteger number -> out.number(Cbor.bounded(number));
             case Failure failure -> value(FailureValue.of(failure));
-            case TemporalAccessor _, TemporalAmount _, ZoneId _, UUID _ -> out.writeString(value.toString());
+            case TemporalAccessor _, TemporalAmount _, ZoneId _, UUID _ -> out.text(value.toString());
             default -> {
                 if (!value.getClass().isArray()) {
                     throw Shapes.notAValue(value.getClass());
@@ -151,7 +142,7 @@ public final class ValueWriter {
 
     private void settled(@Nullable Object value) {
         if (value == null || (value instanceof Optional<?> optional && optional.isEmpty())) {
-            out.writeTag(Cbor.SETTLED_NULL_TAG);
+            out.head(Cbor.TAG, Cbor.SETTLED_NULL_TAG);
         }
         value(value);
     }
@@ -163,11 +154,13 @@ public final class ValueWriter {
         if (items instanceof SortedSet<?> sorted) {
             requireNaturalOrder(sorted.comparator());
         }
-        startList(items.size());
+        int unwritten = items.size();
+        startList(unwritten);
         for (Object item : items) {
             value(item);
+            unwritten--;
         }
-        endList();
+        endList(unwritten);
     }
 
     private void entries(Map<?, ?> map) {
@@ -184,8 +177,20 @@ public final class ValueWriter {
             endFields();
             return;
         }
-        startList(map.size());
-        map.forEach((key, value) -> items(Arrays.asList(key, value)));
+        int unwritten = map.size();
+        startList(unwritten);
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+            items(Arrays.asList(entry.getKey(), entry.getValue()));
+            unwritten--;
+        }
+        endList(unwritten);
+    }
+
+    /** A program's own collection can say anything. */
+    private void endList(int unwritten) {
+        if (unwritten != 0) {
+            throw Cbor.malformed("a collection's size is not the number of its items");
+        }
         endList();
     }
 
@@ -196,67 +201,19 @@ public final class ValueWriter {
     }
 
     private void reference(Handle handle) {
-        out.writeTag(Cbor.REFERENCE_TAG);
-        out.writeNumber(indexOf(scope.mention(handle)));
+        out.head(Cbor.TAG, Cbor.REFERENCE_TAG);
+        out.number(references.add(scope.mention(handle)));
     }
 
-    private int indexOf(long name) {
-        for (int i = 0; i < Math.min(referenceCount, REFERENCES_SEARCHED_IN_LINE); i++) {
-            if (references[i] == name) {
-                return i;
-            }
+    private void count() {
+        if (++itemCount > Cbor.MAX_ITEMS) {
+            throw Cbor.tooManyItems();
         }
-        if (referenceCount >= REFERENCES_SEARCHED_IN_LINE) {
-            if (referenceIndexes == null) {
-                referenceIndexes = new HashMap<>();
-            }
-            Integer known = referenceIndexes.putIfAbsent(name, referenceCount);
-            if (known != null) {
-                return known;
-            }
-        }
-        if (referenceCount == references.length) {
-            references = Arrays.copyOf(references, Math.max(1, 2 * referenceCount));
-        }
-        references[referenceCount] = name;
-        return referenceCount++;
     }
 
     private void descend() {
         if (++depth > Cbor.MAX_DEPTH) {
             throw Cbor.tooDeep();
-        }
-    }
-
-    private static ValueException tooLarge() {
-        return new ValueException(
-                ValueException.Kind.TOO_LARGE, "a value is larger than " + (Limits.VALUE_BYTES >> 20) + " MiB");
-    }
-
-    /** Stops at the limit. Most values arrive from the generator in one piece, and are copied once. */
-    private static final class Bounded extends OutputStream {
-        private byte[] buffer = Value.EMPTY.bytes();
-        private int size;
-
-        @Override
-        public void write(int next) {
-            write(new byte[] {(byte) next}, 0, 1);
-        }
-
-        @Override
-        public void write(byte[] source, int offset, int length) {
-            if (length > Limits.VALUE_BYTES - size) {
-                throw tooLarge();
-            }
-            if (size + length > buffer.length) {
-                buffer = Arrays.copyOf(buffer, Math.clamp(2L * size, size + length, Limits.VALUE_BYTES));
-            }
-            System.arraycopy(source, offset, buffer, size, length);
-            size += length;
-        }
-
-        byte[] finish() {
-            return size == buffer.length ? buffer : Arrays.copyOf(buffer, size);
         }
     }
 }

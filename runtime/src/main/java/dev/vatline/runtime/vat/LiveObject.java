@@ -55,7 +55,7 @@ final class LiveObject {
     void restore(TurnScope scope) {
         Durable<?> object = type.allocate();
         instance = object;
-        for (ObjectType.TableSlot table : type.tables().values()) {
+        for (ObjectType.TableSlot table : type.tablesInOrder()) {
             ObjectType.set(table.field(), object, new RowTable<>(scope, object, table));
         }
     }

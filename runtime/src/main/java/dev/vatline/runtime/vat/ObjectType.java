@@ -3,6 +3,7 @@ package dev.vatline.runtime.vat;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.runtime.value.Label;
 import dev.vatline.runtime.value.RemoteType;
 import dev.vatline.runtime.value.SavedNames;
 import dev.vatline.runtime.value.Shape;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** What is saved of a {@link Durable} class, and what can be called on it. */
 public final class ObjectType {
     /** A field that is saved with the object. */
-    public record Slot(String name, Field field, Shape shape) {}
+    public record Slot(int index, Label label, Field field, Shape shape) {}
 
     /** A field that is a table. */
     public record TableSlot(String name, Field field, KeyCodec keys, Shape values) {}
@@ -39,6 +40,8 @@ public final class ObjectType {
     private final String savedName;
     private final Map<String, Slot> slots = new LinkedHashMap<>();
     private final Map<String, TableSlot> tables = new LinkedHashMap<>();
+    private final List<Slot> slotsInOrder;
+    private final List<TableSlot> tablesInOrder;
     private final @Nullable RemoteType steps;
     private final Constructor<?> blank;
 
@@ -60,6 +63,8 @@ public final class ObjectType {
                 }
             }
         }
+        slotsInOrder = List.copyOf(slots.values());
+        tablesInOrder = List.copyOf(tables.values());
         steps = stepsOf(type);
         blank = blankConstructor(type);
     }
@@ -83,6 +88,14 @@ public final class ObjectType {
 
     public Map<String, TableSlot> tables() {
         return tables;
+    }
+
+    List<Slot> slotsInOrder() {
+        return slotsInOrder;
+    }
+
+    List<TableSlot> tablesInOrder() {
+        return tablesInOrder;
     }
 
     public @Nullable RemoteType steps() {
@@ -152,7 +165,7 @@ public final class ObjectType {
                         name,
                         new TableSlot(name, field, new KeyCodec(Shapes.of(arguments[0])), Shapes.of(arguments[1])));
             } else {
-                slots.put(name, new Slot(name, field, Shapes.of(field.getGenericType())));
+                slots.put(name, new Slot(slots.size(), new Label(name), field, Shapes.of(field.getGenericType())));
             }
         } catch (ValueException error) {
             throw error.in("field " + type.getSimpleName() + "." + field.getName());

@@ -15,6 +15,7 @@ import dev.vatline.runtime.value.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -26,8 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class RowTable<K, V> implements Table<K, V> {
     static final int MAX_PAGE_ROWS = 10_000;
 
+    private static final int USUAL_KEY_BYTES = 24;
     private static final byte[] LOWEST = {KeyCodec.START};
     private static final byte[] PAST_HIGHEST = {KeyCodec.START + 1};
+
+    private static final NavigableMap<byte[], Optional<Value>> NO_CHANGES =
+            Collections.unmodifiableNavigableMap(new TreeMap<>(Arrays::compareUnsigned));
 
     private final TurnScope scope;
     private final Durable<?> owner;
@@ -36,7 +41,7 @@ public final class RowTable<K, V> implements Table<K, V> {
     private ObjectType.@Nullable TableSlot slot;
 
     /** By whole key. Empty is a removal. */
-    private final NavigableMap<byte[], Optional<Value>> changes = new TreeMap<>(Arrays::compareUnsigned);
+    private NavigableMap<byte[], Optional<Value>> changes = NO_CHANGES;
 
     RowTable(TurnScope scope, Durable<?> owner, ObjectType.@Nullable TableSlot slot) {
         this.scope = scope;
@@ -47,7 +52,7 @@ public final class RowTable<K, V> implements Table<K, V> {
     /** The key under which the kernel has a row. */
     public static byte[] wholeKey(ObjectType.TableSlot table, Object key, Scope scope, List<Long> mentioned) {
         byte[] name = table.name().getBytes(StandardCharsets.UTF_8);
-        Encoder out = new Encoder().raw(name, 0, name.length);
+        Encoder out = new Encoder(name.length + USUAL_KEY_BYTES).raw(name, 0, name.length);
         table.keys().write(key, out, scope, mentioned);
         if (out.size() > Limits.KEY_BYTES) {
             throw new ValueException(
@@ -152,6 +157,7 @@ public final class RowTable<K, V> implements Table<K, V> {
     private void change(byte[] whole, Optional<Value> row) {
         if (changes.isEmpty()) {
             scope.changed(this, owner);
+            changes = new TreeMap<>(Arrays::compareUnsigned);
         }
         changes.put(whole, row);
     }

@@ -9,7 +9,6 @@ import dev.vatline.runtime.value.Shape;
 import dev.vatline.runtime.value.ValueException;
 import dev.vatline.runtime.value.ValueReader;
 import dev.vatline.runtime.value.ValueWriter;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -41,13 +40,13 @@ public final class SavedState {
         return ValueWriter.write(scope, out -> {
             writeHeader(code.savedName(object.type()), object.chosenInterface(), out);
             out.startFields();
-            for (ObjectType.Slot slot : object.type().slots().values()) {
+            for (ObjectType.Slot slot : object.type().slotsInOrder()) {
                 try {
                     Object value = ObjectType.get(slot.field(), object.instance());
-                    out.field(slot.name(), value);
+                    out.field(slot.label(), value);
                     checkRestorable(value, slot.shape());
                 } catch (ValueException error) {
-                    throw error.in(place(object.type(), slot.name()));
+                    throw error.in(place(object.type(), slot.label().text()));
                 }
             }
             object.foreignFields().forEach(out::field);
@@ -73,40 +72,50 @@ public final class SavedState {
     }
 
     private static void readFields(ValueReader in, LiveObject object) {
-        Map<String, ObjectType.Slot> slots = object.type().slots();
-        List<ObjectType.Slot> absent = new ArrayList<>(slots.values());
+        List<ObjectType.Slot> slots = object.type().slotsInOrder();
+        boolean[] isPresent = new boolean[slots.size()];
         in.startFields();
-        for (String name = in.nextField(); name != null; name = in.nextField()) {
-            ObjectType.Slot slot = slots.get(name);
+        for (int next = 0; ; ) {
+            ObjectType.Slot likely = next < slots.size() ? slots.get(next) : null;
+            String name = in.nextField(likely == null ? null : likely.label());
+            if (name == null) {
+                break;
+            }
+            ObjectType.Slot slot = likely != null && likely.label().text().equals(name)
+                    ? likely
+                    : object.type().slots().get(name);
             try {
                 if (slot == null) {
                     object.keepForeignField(name, in.value(Scalar.ANY));
                 } else {
                     ObjectType.set(slot.field(), object.instance(), in.value(slot.shape()));
-                    absent.remove(slot);
+                    isPresent[slot.index()] = true;
+                    next = slot.index() + 1;
                 }
             } catch (ValueException error) {
                 throw error.in(place(object.type(), name));
             }
         }
-        for (ObjectType.Slot slot : absent) {
-            ObjectType.set(slot.field(), object.instance(), slot.shape().ofAbsent());
+        for (ObjectType.Slot slot : slots) {
+            if (!isPresent[slot.index()]) {
+                ObjectType.set(slot.field(), object.instance(), slot.shape().ofAbsent());
+            }
         }
     }
 
     /** A collection comes back as its declared type, so a TreeMap in a {@code Map} field would stop sorting. */
     private static void checkRestorable(@Nullable Object value, Shape shape) {
-        if (value instanceof Map<?, ?> map && shape instanceof MapShape declared) {
+        if (shape instanceof MapShape declared && value instanceof Map<?, ?> map) {
             if (map instanceof SortedMap && !declared.sorted()) {
                 throw ValueException.unsupported("a sorted map must be declared SortedMap, NavigableMap or TreeMap");
             }
             checkEachRestorable(map.values(), declared.value());
-        } else if (value instanceof Set<?> set
-                && shape instanceof ItemsShape declared
+        } else if (shape instanceof ItemsShape declared
+                && value instanceof Set<?> set
                 && !(set instanceof SortedSet ? SortedSet.class : Set.class).isAssignableFrom(declared.type())) {
             throw ValueException.unsupported(
                     "a set must be declared Set, and a sorted one SortedSet, NavigableSet or TreeSet");
-        } else if (value instanceof Collection<?> items && shape instanceof ItemsShape declared) {
+        } else if (shape instanceof ItemsShape declared && value instanceof Collection<?> items) {
             checkEachRestorable(items, declared.item());
         }
     }

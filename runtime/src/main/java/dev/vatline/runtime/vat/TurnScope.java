@@ -5,6 +5,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Limits;
+import dev.vatline.kernel.turn.NameIndex;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Value;
@@ -12,11 +13,9 @@ import dev.vatline.runtime.value.Handle;
 import dev.vatline.runtime.value.Scope;
 import dev.vatline.runtime.value.ValueException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One turn's objects and acts. Nothing here outlives the turn, so a turn that fails leaves no trace. */
@@ -201,7 +200,7 @@ public final class TurnScope implements Scope {
     List<Act> finish() {
         changedTables.forEach(RowTable::save);
         if (!steps.isEmpty()) {
-            Set<Long> cancelled = new HashSet<>();
+            NameIndex cancelled = new NameIndex();
             for (Act act : acts) {
                 if (act instanceof Act.Cancel(long id)) {
                     cancelled.add(id);
