@@ -12,6 +12,9 @@
 
   <properties>
     <archive.skip>false</archive.skip>
+    <it.forks>1</it.forks>
+    <!-- The *IT tests start hundreds of JVMs, which end before the optimising compiler has earned its time. -->
+    <it.compiler>-XX:TieredStopAtLevel=1</it.compiler>
   </properties>
 
   <dependencies>
@@ -57,16 +60,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
       <!-- The release: as an archive, and as a folder for the launcher and the *IT tests. -->
       <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
@@ -109,13 +102,34 @@
           </execution>
         </executions>
       </plugin>
+      <!-- The launcher records its cache for quick starts now, so that every test finds it. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.5.0</version>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.build.directory}/vatline/vatline/vatline</executable>
+              <commandlineArgs>node --version</commandlineArgs>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+          <!-- These tests mostly wait for real clocks, so a class runs on each core, in a JVM of its own. -->
+          <forkCount>${it.forks}</forkCount>
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseSerialGC ${it.compiler}</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <VATLINE_STATE>${project.build.directory}/state</VATLINE_STATE>
+            <VATLINE_JAVA_OPTIONS>${it.compiler}</VATLINE_JAVA_OPTIONS>
           </environmentVariables>
           <systemPropertyVariables>
             <vatline.launcher>${project.build.directory}/vatline/vatline/vatline</vatline.launcher>

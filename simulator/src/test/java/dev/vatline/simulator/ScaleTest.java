@@ -20,11 +20,13 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /**
  * What one node pays for the size of its cluster, at thirty vats a node. It prints its figures, and holds them to bounds
  * that are the same at every size. {@code -Dnodes=1000} runs the largest.
  */
+@Isolated("it weighs the heap")
 class ScaleTest {
     private static final int VATS_PER_NODE = 30;
     private static final int PARTNERS_PER_VAT = 5;

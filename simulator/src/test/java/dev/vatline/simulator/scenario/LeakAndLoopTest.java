@@ -8,10 +8,12 @@ import dev.vatline.simulator.Heap;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cases that have leaked entries, or circulated for ever. */
+@Isolated("it weighs the heap")
 class LeakAndLoopTest extends Scenario {
     private static final int PASSES_PER_TURN = 1_000;
 
