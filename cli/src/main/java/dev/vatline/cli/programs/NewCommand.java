@@ -56,6 +56,7 @@ public final class NewCommand implements Callable<Integer> {
             write(source + ".java", "src/main" + sources + source + ".java", name);
         }
         write("BankTest.java", "src/test" + sources + "BankTest.java", name);
+        write("simplelogger.properties", "src/test/resources/simplelogger.properties", name);
         write("pom.xml", "pom.xml", name);
         write("README.md", "README.md", name);
         Files.writeString(folder.resolve(".gitignore"), "target/\n");
