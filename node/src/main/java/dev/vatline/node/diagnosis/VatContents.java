@@ -15,15 +15,14 @@ import dev.vatline.runtime.value.ValueException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ public record VatContents(
             List<TableRow> tableRows,
             boolean hasMoreRows) {}
 
-    /** A key's type is known only to the program, so it is shown as stored, with {@code %XX} for all but plain characters. */
+    /** The key is as {@link TableKeys} shows it. */
     public record TableRow(
             String table, String key, @Nullable Object value) {}
 
@@ -230,11 +229,7 @@ public record VatContents(
                 .filter(i -> key[i] == 1)
                 .findFirst()
                 .orElse(key.length);
-        String rest = IntStream.range(end + 1, key.length)
-                .mapToObj(i -> key[i] >= ' ' && key[i] < 127 && key[i] != '%'
-                        ? Character.toString(key[i])
-                        : "%" + HexFormat.of().withUpperCase().toHexDigits(key[i]))
-                .collect(Collectors.joining());
+        String rest = TableKeys.show(Arrays.copyOfRange(key, Math.min(end + 1, key.length), key.length));
         return new TableRow(new String(key, 0, end, StandardCharsets.UTF_8), rest, plain(row.value()));
     }
 
