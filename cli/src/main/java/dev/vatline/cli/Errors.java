@@ -26,7 +26,10 @@ final class Errors {
         String advice = near.isEmpty()
                 ? "see '" + command.getCommandSpec().qualifiedName() + " --help'"
                 : "did you mean '" + near.getFirst() + "'?";
-        command.getErr().println("vatline: " + describe(misuse) + " (" + advice + ")");
+        String mistake = describe(misuse)
+                .replaceFirst("positional parameter at index [^ ]+ \\(([^)]*)\\)", "$1")
+                .replaceFirst("^Unmatched (arguments?) (at|from) index [0-9]+", "Unexpected $1");
+        command.getErr().println("vatline: " + mistake + " (" + advice + ")");
         return ExitCode.USAGE;
     }
 

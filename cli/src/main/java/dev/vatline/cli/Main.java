@@ -28,8 +28,8 @@ import dev.vatline.cli.programs.RollbackCommand;
 import dev.vatline.cli.programs.UpgradeCommand;
 import dev.vatline.cli.programs.VatsCommand;
 import dev.vatline.cli.sim.SimCommand;
+import dev.vatline.node.telemetry.Version;
 import java.util.List;
-import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -44,7 +44,7 @@ import picocli.CommandLine.ScopeType;
         showDefaultValues = true,
         sortOptions = false,
         scope = ScopeType.INHERIT,
-        versionProvider = Main.Version.class)
+        versionProvider = Main.Release.class)
 public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
@@ -95,7 +95,9 @@ public final class Main {
         commandLine
                 .getCommandSpec()
                 .usageMessage()
-                .footer("In a checkout, 'test' runs every check, and 'release' builds the archive.");
+                .footer(
+                        "In a checkout, 'test' runs every check, 'audit' checks the manual's promises from outside, and 'release' builds the archive.");
+        Usage.hideEmptyDefaults(commandLine);
         return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
@@ -103,11 +105,10 @@ public final class Main {
                 .setExecutionExceptionHandler((failure, command, parsed) -> Errors.reportFailure(failure, command));
     }
 
-    static final class Version implements IVersionProvider {
+    static final class Release implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            String version = Main.class.getPackage().getImplementationVersion();
-            return new String[] {"vatline " + Objects.requireNonNullElse(version, "(not packaged)")};
+            return new String[] {"vatline " + Version.NAME};
         }
     }
 }

@@ -1,9 +1,14 @@
 package dev.vatline.cli;
 
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_OPTION_LIST;
+import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_PARAMETER_LIST;
+
+import java.util.HashMap;
+import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 
-/** Checks of a command's options that their types cannot make. */
+/** What the commands' options and help need beyond their annotations. */
 public final class Usage {
     private Usage() {}
 
@@ -12,5 +17,13 @@ public final class Usage {
         if (!holds) {
             throw new ParameterException(command.commandLine(), otherwise);
         }
+    }
+
+    /** A positional parameter's field has a value only for the null checker, and an empty list says nothing. */
+    static void hideEmptyDefaults(CommandLine commandLine) {
+        var sections = new HashMap<>(commandLine.getHelpSectionMap());
+        sections.put(SECTION_KEY_PARAMETER_LIST, help -> help.parameterList().replaceAll(" +Default:.*\\R", ""));
+        sections.put(SECTION_KEY_OPTION_LIST, help -> help.optionList().replaceAll(" +Default: ?(\\[]|null)?\\R", ""));
+        commandLine.setHelpSectionMap(sections);
     }
 }

@@ -6,7 +6,9 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 class ErrorsTest {
     @Test
@@ -18,10 +20,28 @@ class ErrorsTest {
     }
 
     @Test
+    void aWrongArgumentIsNamedAsInTheHelp() {
+        assertThat(run(2, "why", "xyz")).startsWith("vatline: Invalid value for PROMISE: 'xyz' is not a name");
+        assertThat(run(2, "cycles", "now")).startsWith("vatline: Unexpected argument: 'now'");
+    }
+
+    @Test
+    void noHelpShowsAnEmptyDefault() {
+        assertThat(withSubcommands(Main.commandLine()).map(CommandLine::getUsageMessage))
+                .anyMatch(help -> help.contains("Default: 60"))
+                .allSatisfy(help -> assertThat(help).doesNotContainPattern("(?m)Default: *(\\[]|null)?$"));
+    }
+
+    @Test
     void aFailureIsOneLineWithNoTrace() {
         assertThat(run(1, "chaos", "--faults", "kill,flood")).hasLineCount(1).contains("\"flood\" is not a fault");
         assertThat(Errors.describe(new CompletionException(new NoSuchFileException("a.toml"))))
                 .isEqualTo("a.toml does not exist");
+    }
+
+    private static Stream<CommandLine> withSubcommands(CommandLine command) {
+        return Stream.concat(
+                Stream.of(command), command.getSubcommands().values().stream().flatMap(ErrorsTest::withSubcommands));
     }
 
     private static String run(int exitCode, String... arguments) {

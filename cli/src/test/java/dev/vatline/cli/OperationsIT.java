@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +39,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Follows docs/operations.md on real processes: founds a cluster by hand, and changes it while money is deposited. */
 class OperationsIT {
     private static final List<String> FOUNDERS = List.of("eu-1", "eu-2", "eu-3");
+
+    /** What the latest command has printed so far. */
+    private static final ByteArrayOutputStream OUTPUT = new ByteArrayOutputStream();
 
     private record Result(int exitCode, String output) {}
 
@@ -97,10 +101,21 @@ class OperationsIT {
         }
         run("authority", "create", file("secrets"), "eu-1", "eu-2", "eu-3", "eu-4", "eu-5");
         digestLine = run("token", "first", file("admin.token")).output;
+        // The nodes start only once the command has said that it waits for them.
+        FutureTask<String> status = new FutureTask<>(() -> operate("status", "--wait", "90"));
+        Thread.startVirtualThread(status);
+        while (!status.isDone()
+                && !OUTPUT.toString(StandardCharsets.UTF_8).contains("Waiting: the cluster did not answer")) {
+            Thread.sleep(20);
+        }
         for (String name : FOUNDERS) {
             start(name);
         }
-        assertThat(operate("status", "--wait", "60")).contains("is healthy: nodes 3, kernels 3");
+        assertThat(status.get()).contains("is healthy: nodes 3, kernels 3");
+        Files.writeString(
+                folder.resolve("wrong.toml"),
+                Files.readString(folder.resolve("eu-1.toml")).replace("secrets/eu-1", "secrets/eu-2"));
+        assertThat(run("node", "--check", file("wrong.toml")).output).contains("was issued for eu-2");
         assertThat(run("node", file("eu-1.toml")).output).contains("is in use by another node");
         assertThat(attempt("nodes", "drain", "eu-1").output).contains("add a node there first");
     }
@@ -221,12 +236,12 @@ class OperationsIT {
     private static Result run(String... arguments) {
         PrintStream out = System.out;
         PrintStream err = System.err;
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        try (PrintStream capture = new PrintStream(output, true, StandardCharsets.UTF_8)) {
+        OUTPUT.reset();
+        try (PrintStream capture = new PrintStream(OUTPUT, true, StandardCharsets.UTF_8)) {
             System.setOut(capture);
             System.setErr(capture);
             int exitCode = Main.commandLine().execute(arguments);
-            return new Result(exitCode, output.toString(StandardCharsets.UTF_8));
+            return new Result(exitCode, OUTPUT.toString(StandardCharsets.UTF_8));
         } finally {
             System.setOut(out);
             System.setErr(err);

@@ -4,6 +4,7 @@ import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.Manifest;
+import dev.vatline.node.diagnosis.Words;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,7 +13,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
                     + " it fails with exit code 1 and leaves nothing: run it again."
         })
 public final class BackupCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FOLDER", showDefaultValue = Visibility.NEVER, description = "A new or empty folder.")
+    @Parameters(paramLabel = "FOLDER", description = "A new or empty folder.")
     private Path folder = Path.of("");
 
     @Option(names = "--json", description = "Print the result as one line of JSON.")
@@ -48,7 +48,7 @@ public final class BackupCommand implements Callable<Integer> {
                     new SecureRandom().nextLong(),
                     Instant.now().truncatedTo(ChronoUnit.SECONDS),
                     (done, kernels, bytes) -> meter.show(() ->
-                            "Copying: %s so far, %d of %d kernels done".formatted(Meter.size(bytes), done, kernels)));
+                            "Copying: %s so far, %d of %d kernels done".formatted(Words.size(bytes), done, kernels)));
         }
         BackupSummary summary = BackupSummary.of(manifest);
         System.out.println(json ? Json.line(summary) : "Saved " + summary.describe() + ", in " + folder + ".");

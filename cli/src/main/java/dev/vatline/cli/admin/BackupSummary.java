@@ -1,6 +1,7 @@
 package dev.vatline.cli.admin;
 
 import dev.vatline.node.backup.Manifest;
+import dev.vatline.node.diagnosis.Words;
 import java.util.List;
 
 /**
@@ -28,6 +29,6 @@ record BackupSummary(
 
     String describe() {
         return "cluster %s as of %s: %d kernels, %d rows, %s"
-                .formatted(cluster, started, kernels, rows, Meter.size(bytes));
+                .formatted(cluster, started, kernels, rows, Words.size(bytes));
     }
 }

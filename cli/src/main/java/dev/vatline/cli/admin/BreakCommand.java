@@ -4,7 +4,6 @@ import dev.vatline.node.diagnosis.Breaker;
 import dev.vatline.node.diagnosis.Probe;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,14 +23,11 @@ import picocli.CommandLine.Parameters;
             "0:It is broken, and that has been saved.",
             "1:No right to administer, or no answer: 'vatline why' shows if it broke.",
             Diagnosis.MISUSED,
-            "3:It was not broken, and the message says why."
+            "3:It was not broken, and the message says why.",
+            "4:No kernel has it: it has settled and retired, or never existed."
         })
 public final class BreakCommand extends Diagnosis<Breaker.Broken> {
-    @Parameters(
-            paramLabel = "PROMISE",
-            converter = PromiseName.class,
-            description = "Its name, such as p3.1207.",
-            showDefaultValue = Visibility.NEVER)
+    @Parameters(paramLabel = "PROMISE", converter = PromiseName.class, description = "Its name, such as p3.1207.")
     private long promise;
 
     @Option(names = "--reason", paramLabel = "TEXT", description = "The failure's message.")

@@ -80,11 +80,11 @@ abstract class Diagnosis<T> implements Callable<Integer> {
             }
             return exitCode(result);
         } catch (NoSuchElementException missing) {
-            return refuse(missing, NOT_FOUND);
+            return refuse(missing, json, NOT_FOUND);
         } catch (Breaker.Declined declined) {
-            return refuse(declined, ATTENTION);
+            return refuse(declined, json, ATTENTION);
         } catch (IllegalStateException failure) {
-            return refuse(failure, ExitCode.SOFTWARE);
+            return refuse(failure, json, ExitCode.SOFTWARE);
         }
     }
 
@@ -101,7 +101,7 @@ abstract class Diagnosis<T> implements Callable<Integer> {
         System.out.println(Labels.harmless(line));
     }
 
-    private int refuse(RuntimeException cause, int exitCode) {
+    static int refuse(RuntimeException cause, boolean json, int exitCode) {
         String message = String.valueOf(cause.getMessage());
         if (json) {
             System.out.println(Json.line(Map.of("error", message)));

@@ -34,10 +34,7 @@ public final class InspectCommand extends Diagnosis<VatContents> {
         }
     }
 
-    @Parameters(
-            paramLabel = "VAT",
-            description = "The name of a vat or a client's session, or an id such as '#3.17'.",
-            showDefaultValue = Visibility.NEVER)
+    @Parameters(paramLabel = "VAT", description = "The name of a vat or a client's session, or an id such as '#3.17'.")
     private String vat = "";
 
     @Option(

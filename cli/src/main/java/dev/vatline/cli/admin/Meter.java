@@ -1,6 +1,6 @@
 package dev.vatline.cli.admin;
 
-import java.util.Locale;
+import dev.vatline.node.diagnosis.Words;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -9,10 +9,6 @@ import java.util.function.Supplier;
 /** Shows long work on standard error, at most once a second. */
 final class Meter {
     private long shownNanos = System.nanoTime();
-
-    static String size(long bytes) {
-        return bytes < 1 << 20 ? bytes / 1024 + " KiB" : String.format(Locale.ROOT, "%,.1f MiB", bytes / 1048576.0);
-    }
 
     void show(Supplier<String> line) {
         if (System.nanoTime() - shownNanos >= TimeUnit.SECONDS.toNanos(1)) {
@@ -26,7 +22,7 @@ final class Meter {
         AtomicLong doneBytes = new AtomicLong();
         return bytes -> {
             doneBytes.addAndGet(bytes);
-            show(() -> doing + ": " + size(doneBytes.get()) + " of " + size(totalBytes));
+            show(() -> doing + ": " + Words.size(doneBytes.get()) + " of " + Words.size(totalBytes));
         };
     }
 }

@@ -9,23 +9,23 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline node}. */
 @Command(name = "node", description = "Run one node, until it is signalled or drained.")
 public final class NodeCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "Its TOML configuration.", showDefaultValue = Visibility.NEVER)
+    @Parameters(paramLabel = "FILE", description = "Its TOML configuration.")
     private Path file = Path.of("");
 
-    @Option(names = "--check", description = "Only check the file, and say what it means.")
+    @Option(names = "--check", description = "Only check the file and its certificate, and say what they mean.")
     private boolean check;
 
     @Override
     public Integer call() throws InterruptedException {
         NodeConfig config = ConfigFile.read(file);
         if (check) {
+            config.readTls();
             describe(config);
         } else {
             NodeMain.run(config);

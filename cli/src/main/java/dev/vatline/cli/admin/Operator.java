@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 /** A command's way to its cluster. A refusal becomes an exception, whose message is what the user sees. */
 final class Operator implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(500);
+    private static final String NO_ANSWER = "the cluster did not answer: ";
 
     private final NettyLoop loop;
     private final AdminClient client;
@@ -34,11 +35,14 @@ final class Operator implements AutoCloseable {
     }
 
     <T extends AdminReply> T ask(AdminRequest request, Class<T> expected) {
-        AdminReply reply = client.ask(request).join();
+        return expect(client.ask(request).join(), expected);
+    }
+
+    private static <T extends AdminReply> T expect(AdminReply reply, Class<T> expected) {
         return switch (reply) {
             case AdminReply.Refused(String reason) -> throw new IllegalStateException(Labels.printable(reason));
             case AdminReply.Unavailable(String reason) ->
-                throw new IllegalStateException("the cluster did not answer: " + Labels.printable(reason));
+                throw new IllegalStateException(NO_ANSWER + Labels.printable(reason));
             default -> expected.cast(reply);
         };
     }
@@ -59,26 +63,35 @@ final class Operator implements AutoCloseable {
         return ask(new AdminRequest.Status(), AdminReply.Reports.class);
     }
 
-    /** Returns the first status that passes the test, or the last one in time. Says what it is waiting for. */
+    /**
+     * Returns the first status that passes the test, or the last one in time. Says what it is waiting for, which may be
+     * for any node to start.
+     */
     AdminReply.Reports await(Predicate<AdminReply.Reports> isDone, Duration limit) throws InterruptedException {
         long startNanos = System.nanoTime();
         String said = "";
-        AdminReply.Reports reports = status();
-        while (!isDone.test(reports)
-                && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) < 0) {
-            List<String> problems = new Health(reports).problems();
+        while (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) < 0) {
+            AdminReply reply = client.ask(new AdminRequest.Status(), POLL).join();
+            List<String> problems;
+            if (reply instanceof AdminReply.Unavailable(String reason)) {
+                problems = List.of(said.startsWith(NO_ANSWER) ? said : NO_ANSWER + reason);
+            } else {
+                AdminReply.Reports reports = expect(reply, AdminReply.Reports.class);
+                if (isDone.test(reports)) {
+                    return reports;
+                }
+                problems = new Health(reports).problems();
+            }
             String progress = problems.isEmpty()
                     ? said
-                    : "Waiting: " + Labels.printable(problems.getFirst())
-                            + (problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "");
+                    : problems.getFirst() + (problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "");
             if (!progress.equals(said)) {
-                System.err.println(progress);
+                System.err.println("Waiting: " + Labels.printable(progress));
                 said = progress;
             }
             Thread.sleep(POLL);
-            reports = status();
         }
-        return reports;
+        return status();
     }
 
     @Override

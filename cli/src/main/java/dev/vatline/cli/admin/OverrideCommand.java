@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -30,7 +29,6 @@ public final class OverrideCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
             paramLabel = "KERNEL",
-            showDefaultValue = Visibility.NEVER,
             description = "A kernel's number, or \"map\", as status names it.")
     private List<String> groups = new ArrayList<>();
 

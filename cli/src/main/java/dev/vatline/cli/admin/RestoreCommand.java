@@ -18,7 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -35,13 +34,12 @@ import picocli.CommandLine.Parameters;
 public final class RestoreCommand implements Callable<Integer> {
     private record Result(BackupSummary backup, List<String> nodes) {}
 
-    @Parameters(index = "0", paramLabel = "FOLDER", showDefaultValue = Visibility.NEVER, description = "The backup.")
+    @Parameters(index = "0", paramLabel = "FOLDER", description = "The backup.")
     private Path folder = Path.of("");
 
     @Parameters(
             index = "1..*",
             paramLabel = "CONFIGURATION",
-            showDefaultValue = Visibility.NEVER,
             description = "A node whose data folder is to be filled. It must be new or empty.")
     private List<Path> files = new ArrayList<>();
 

@@ -10,6 +10,7 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -31,6 +33,7 @@ import picocli.CommandLine.Option;
         exitCodeList = {
             "0:Nothing is wrong, and any one node may be stopped.",
             "1:A kernel has no leader, or the cluster cannot be reached.",
+            Diagnosis.MISUSED,
             "3:Every kernel is serving, but something needs attention or is still under way."
         })
 public final class StatusCommand implements Callable<Integer> {
@@ -81,6 +84,8 @@ public final class StatusCommand implements Callable<Integer> {
         try (Operator operator = new Operator(cluster)) {
             status = digest(operator.await(
                     reports -> new Health(reports).problems().isEmpty(), Duration.ofSeconds(waitSeconds)));
+        } catch (IllegalStateException failure) {
+            return Diagnosis.refuse(failure, json, ExitCode.SOFTWARE);
         }
         if (json) {
             System.out.println(Json.line(status));
@@ -138,7 +143,7 @@ public final class StatusCommand implements Callable<Integer> {
                 status.cluster, verdict, status.nodes.size(), status.kernels.size(), status.mapVersion);
         int most = all ? Integer.MAX_VALUE : MOST_ROWS;
         status.problems.stream().limit(most).forEach(problem -> System.out.println("  " + Labels.printable(problem)));
-        Columns nodes = new Columns("NODE", "REGION", "ADDRESS", "STATE", "LEADS", "CLIENTS");
+        Columns nodes = new Columns("NODE", "REGION", "ADDRESS", "STATE", "LEADS", "CLIENTS", "VERSION", "UP FOR");
         status.nodes.stream().limit(most).forEach(node -> {
             NodeReport report = node.report;
             nodes.add(
@@ -147,7 +152,9 @@ public final class StatusCommand implements Callable<Integer> {
                     node.address,
                     node.state,
                     node.leads,
-                    report == null ? null : report.clients());
+                    report == null ? null : report.clients(),
+                    report == null ? null : report.vitals().version(),
+                    report == null ? null : Words.time(report.vitals().uptimeMillis()));
         });
         Columns kernels = new Columns(
                 "KERNEL", "LEADER", "REPLICAS", "VATS", "OBJECTS", "PROMISES", "HELD", "UNACKNOWLEDGED", "FAILURES");
@@ -173,7 +180,7 @@ public final class StatusCommand implements Callable<Integer> {
             columns.add(
                     backlog.source(),
                     backlog.kernel() == Backlog.ALL_KERNELS ? "all" : backlog.kernel(),
-                    (backlog.undeliveredBytes() >> 10) + " KiB",
+                    Words.size(backlog.undeliveredBytes()),
                     backlog.isCut() ? "cut" : "paced");
         }
         System.out.print(slowed.isEmpty() ? "" : System.lineSeparator() + columns);

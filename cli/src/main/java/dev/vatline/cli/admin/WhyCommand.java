@@ -8,7 +8,6 @@ import dev.vatline.node.diagnosis.Words;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Parameters;
 
 /** {@code vatline why}. */
@@ -31,11 +30,7 @@ import picocli.CommandLine.Parameters;
 public final class WhyCommand extends Diagnosis<Explanation> {
     private static final int DEEPEST_INDENT = 16;
 
-    @Parameters(
-            paramLabel = "PROMISE",
-            converter = PromiseName.class,
-            description = "Its name, such as p3.1207.",
-            showDefaultValue = Visibility.NEVER)
+    @Parameters(paramLabel = "PROMISE", converter = PromiseName.class, description = "Its name, such as p3.1207.")
     private long promise;
 
     @Override

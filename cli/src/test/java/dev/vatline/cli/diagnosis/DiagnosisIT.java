@@ -11,6 +11,7 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.telemetry.Version;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,7 +70,7 @@ class DiagnosisIT {
         }
         String name = stuck.toString().replace("promise ", "");
 
-        assertThat(run(0, "status", "--json")).contains("\"serving\":true");
+        assertThat(run(0, "status", "--json")).contains("\"serving\":true", "\"version\":\"" + Version.NAME);
         assertThat(run(0, "call", "ann", "label", ESCAPES)).containsIgnoringCase("\\u001b[2J\\u009b31m");
         assertThat(run(0, "why", name))
                 .containsSubsequence(
@@ -90,7 +91,9 @@ class DiagnosisIT {
                         .at("/objects/items/0/fields/label")
                         .asString())
                 .isEqualTo(ESCAPES);
-        assertThat(run(0, "inspect", "bob", "--limit", "3")).contains("more rows", "--from");
+        assertThat(run(0, "inspect", "bob", "--limit", "3"))
+                .contains("more rows", "--from")
+                .containsPattern("promises\\[[0-9]+] = ");
         assertThat(run(0, "cycles")).contains("No object");
         ann.tangle(bob);
         client.await(ann.ping());
@@ -118,6 +121,7 @@ class DiagnosisIT {
     private void refusalsHaveTheirOwnExitCodes() throws Exception {
         assertThat(run(2, "why", "o1.17")).contains("is not a name such as p3.1207");
         assertThat(run(4, "why", "p1.99999999")).contains("is in no kernel");
+        assertThat(run(4, "break", "p1.99999999")).contains("does not exist");
         assertThat(json(4, "inspect", "nobody", "--json").get("error").asString())
                 .contains("no vat");
         assertThat(run(2, "vats", "--connect", "127.0.0.1:1", "end", "ann")).contains("must come after");

@@ -69,7 +69,16 @@ final class MadeUpCluster {
                 900 * seconds,
                 List.of(replica(id, census), replica(neighbour(id, -1), null), replica(neighbour(id, -2), null)),
                 backlogs,
-                new Vitals(1_000 * seconds, id * seconds, 0, seconds, commits, 0, 0, 0));
+                new Vitals(
+                        id < REGION_NODES ? "1.1" : "1.0",
+                        1_000 * seconds,
+                        id * seconds,
+                        0,
+                        seconds,
+                        commits,
+                        0,
+                        0,
+                        0));
     }
 
     private static ReplicaReport replica(int kernel, @Nullable Census census) {

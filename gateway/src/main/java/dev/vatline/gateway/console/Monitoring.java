@@ -81,7 +81,9 @@ public final class Monitoring {
                         "node",
                         site.config().name(),
                         "region",
-                        site.config().region());
+                        site.config().region(),
+                        "version",
+                        now.vitals().version());
         out.gauge("vatline_ready", "Whether /readyz answers 200.")
                 .add(isReady(site.node().charter(), now) ? 1 : 0);
         NodeMetrics.write(now, source -> grant.administer() || grant.mayLookUp(source), out);

@@ -1,6 +1,6 @@
 /**
  * What a node's kernels have committed since it started.
- * @typedef {{uptimeMillis: number, turns: number, failedTurns: number, requests: number, commitCounts: number[]}} Vitals
+ * @typedef {{version: string, uptimeMillis: number, turns: number, failedTurns: number, requests: number, commitCounts: number[]}} Vitals
  */
 /**
  * @typedef {object} Machine

@@ -25,6 +25,7 @@ const COLUMNS = [
   { title: "Node", value: (node) => node.name },
   { title: "Region", value: (node) => node.region },
   STATE,
+  { title: "Version", value: (node) => node.vitals?.version ?? "–" },
   { title: "Leads", value: ifUp((node) => node.leads), format: count },
   { title: "Replicas", value: ifUp((node) => node.replicas), format: count },
   { title: "Clients", value: ifUp((node) => node.clients), format: count },
@@ -88,7 +89,7 @@ function draw() {
   const matching =
     named.length > 0
       ? named
-      : nodes.filter((node) => `${node.name} ${node.region} ${node.state}`.toLowerCase().includes(wanted));
+      : nodes.filter((node) => `${node.name} ${node.region} ${node.state} ${node.vitals?.version ?? ""}`.toLowerCase().includes(wanted));
   const shown = matching.sort(compare).slice(0, showsAll ? undefined : FIRST_ROWS);
   find("#nodes tbody").replaceChildren(...shown.map((node) => row(COLUMNS, node)));
   find("#shown").textContent = `${count(shown.length)} of ${count(nodes.length)}`;

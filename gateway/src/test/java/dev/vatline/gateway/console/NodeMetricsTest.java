@@ -47,7 +47,7 @@ class NodeMetricsTest {
 
     private static String write(List<Backlog> backlogs, Predicate<String> mayName) {
         Vitals vitals = new Vitals(
-                0, 0, 0, 0, Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 1L), 1_500_000, 0, 0);
+                "1.0", 0, 0, 0, 0, Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 1L), 1_500_000, 0, 0);
         Exposition out = new Exposition();
         NodeMetrics.write(new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals), mayName, out);
         return out.toString();

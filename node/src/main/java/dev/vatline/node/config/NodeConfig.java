@@ -3,6 +3,7 @@ package dev.vatline.node.config;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.tls.Tls;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +30,16 @@ public record NodeConfig(
         Tracing tracing,
         Charter founding,
         Tuning tuning) {
+    /** Reads the TLS files, and refuses them unless they are sound and this node's. */
+    public Tls readTls() {
+        Tls read = Tls.forNode(tls.authority(), tls.certificate(), tls.key());
+        if (!read.nodeName().equals(name)) {
+            throw new IllegalArgumentException("%s was issued for %s, and this node's name is %s"
+                    .formatted(tls.certificate(), read.nodeName(), name));
+        }
+        return read;
+    }
+
     /** The cluster authority's certificate, and this node's own certificate and key. */
     public record TlsFiles(Path authority, Path certificate, Path key) {}
 

@@ -8,6 +8,7 @@ import dev.vatline.kernel.turn.Names;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Labels;
+import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the one row that decides a promise, and has its kernel break the promise there. */
@@ -43,7 +44,7 @@ public final class Breaker {
         this.reason = reason;
     }
 
-    /** Throws {@link Declined} if that cannot be done for all of its holders alike. */
+    /** Throws {@link Declined} if that cannot be done for all of its holders alike, and {@link NoSuchElementException} if no kernel has it. */
     public static Broken breakPromise(Probe probe, long promise, String reason) {
         if (reason.length() > REASON_CHARACTERS) {
             throw new IllegalArgumentException("a reason can have at most " + REASON_CHARACTERS + " characters");
@@ -58,10 +59,10 @@ public final class Breaker {
             return atPlace(place.kernel(), place.fact());
         }
         if (holders.untold() == null) {
-            throw declined(
-                    probe.silentKernels().isEmpty()
-                            ? "it has settled, or does not exist"
-                            : "no kernel that answers has it");
+            throw probe.silentKernels().isEmpty()
+                    ? new NoSuchElementException(
+                            Names.show(promise) + " was not broken: it has settled, or does not exist")
+                    : declined("no kernel that answers has it");
         }
         return atDecider(promise);
     }

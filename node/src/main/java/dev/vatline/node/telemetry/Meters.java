@@ -21,6 +21,7 @@ public final class Meters {
 
     public Vitals read(Tracer tracer) {
         return new Vitals(
+                Version.NAME,
                 loop.steadyMillis() - startMillis,
                 turns,
                 failedTurns,

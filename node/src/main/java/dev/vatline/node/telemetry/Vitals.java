@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What a node's kernels have committed since it started.
+ * Which release a node runs, and what its kernels have committed since it started.
  *
  * @param uptimeMillis when this was read
  * @param requests clients' requests that sent something
@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
  * @param skippedSpans sampled turns that came too fast to be recorded
  */
 public record Vitals(
+        String version,
         long uptimeMillis,
         long turns,
         long failedTurns,
@@ -41,6 +42,7 @@ public record Vitals(
 
     public Vitals plus(Vitals other) {
         return new Vitals(
+                version,
                 Math.max(uptimeMillis, other.uptimeMillis),
                 turns + other.turns,
                 failedTurns + other.failedTurns,

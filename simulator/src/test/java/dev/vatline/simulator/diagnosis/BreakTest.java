@@ -20,6 +20,7 @@ import dev.vatline.node.diagnosis.Words;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -155,7 +156,7 @@ class BreakTest {
             boolean isBroken = true;
             try {
                 Breaker.breakPromise(office.probe(), name(result), "enough");
-            } catch (Breaker.Declined | IllegalStateException _) {
+            } catch (Breaker.Declined | NoSuchElementException | IllegalStateException _) {
                 isBroken = false;
             }
             if (delayMillis % 3 == 0) {
