@@ -89,7 +89,9 @@ function draw() {
   const matching =
     named.length > 0
       ? named
-      : nodes.filter((node) => `${node.name} ${node.region} ${node.state} ${node.vitals?.version ?? ""}`.toLowerCase().includes(wanted));
+      : nodes.filter((node) =>
+          `${node.name} ${node.region} ${node.state} ${node.vitals?.version ?? ""}`.toLowerCase().includes(wanted),
+        );
   const shown = matching.sort(compare).slice(0, showsAll ? undefined : FIRST_ROWS);
   find("#nodes tbody").replaceChildren(...shown.map((node) => row(COLUMNS, node)));
   find("#shown").textContent = `${count(shown.length)} of ${count(nodes.length)}`;
