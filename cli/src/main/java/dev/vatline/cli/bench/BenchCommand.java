@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             CallsCommand.class,
             PromisesCommand.class,
             OverloadCommand.class,
+            SizesCommand.class,
             LogCommand.class
         })
 public final class BenchCommand {}
