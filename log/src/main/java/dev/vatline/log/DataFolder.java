@@ -27,7 +27,11 @@ public final class DataFolder implements AutoCloseable {
     private DataFolder(RealDisk disk, FileChannel lock) {
         this.path = disk.path();
         this.lock = lock;
-        this.storage = new Storage(SlowDisk.ifInjected(disk), new RocksCheckpoints(path));
+        RocksCheckpoints checkpoints = new RocksCheckpoints(path);
+        // RocksDB opens its own files, so it needs the real folder beneath an injected one.
+        this.storage = new Storage(
+                SlowDisk.ifInjected(disk),
+                folder -> checkpoints.open(folder instanceof SlowDisk slow ? slow.disk() : folder));
     }
 
     /**
