@@ -230,6 +230,7 @@ final class Member {
         } else {
             writer.flush();
             following.answer();
+            writer.evictThrough(applier.appliedIndex());
         }
     }
 

@@ -164,9 +164,12 @@ final class Term {
         for (Feed feed : feeds.values()) {
             feed.setUrgent(isHandingOver() || isNeeded(feed, members));
         }
+        long sentToAll = writer.commitIndex();
         for (Feed feed : feeds.values()) {
             feed.send();
+            sentToAll = Math.min(sentToAll, feed.sentIndex());
         }
+        writer.evictThrough(sentToAll);
     }
 
     /** Whether a follower is among the fewest that make a majority, taking those that have synced the most. */

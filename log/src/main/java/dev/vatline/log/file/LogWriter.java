@@ -175,6 +175,13 @@ public final class LogWriter {
         }
     }
 
+    /** Lets the payloads up to an index leave the heap, where each collection would copy them. */
+    public void evictThrough(long index) {
+        while (!cached.isEmpty() && cached.getFirst().index() <= index) {
+            evictOldest();
+        }
+    }
+
     /** Deletes the oldest segments that hold nothing after {@code index}, while the log is longer than given. Each
      * entry takes some heap, so very many small ones count as long too.
      */
@@ -255,16 +262,20 @@ public final class LogWriter {
         flush();
     }
 
-    /** Recent payloads stay in the heap until they are likely to have been sent and applied. */
+    /** A payload stays in the heap until it has been sent and applied, unless too many are waiting for that. */
     private void cache(List<Entry> entries) {
         for (Entry entry : entries) {
             cached.add(entry);
             cachedBytes += entry.length();
         }
         while (cached.size() > CACHED_ENTRIES || cachedBytes > tuning.overlayBytes() / 4) {
-            Entry oldest = cached.remove();
-            cachedBytes -= oldest.length();
-            oldest.evict();
+            evictOldest();
         }
+    }
+
+    private void evictOldest() {
+        Entry oldest = cached.remove();
+        cachedBytes -= oldest.length();
+        oldest.evict();
     }
 }

@@ -88,6 +88,10 @@ public final class Feed {
         return syncedIndex;
     }
 
+    public long sentIndex() {
+        return sentIndex;
+    }
+
     public long silentNanos() {
         return source.scope.nowNanos() - heardNanos;
     }

@@ -27,6 +27,10 @@ public final class Applier {
         return seenIndex;
     }
 
+    public long appliedIndex() {
+        return appliedIndex;
+    }
+
     /** Starts again from the checkpoint. */
     public void rollBack() {
         appliedIndex = store.rollBack();
