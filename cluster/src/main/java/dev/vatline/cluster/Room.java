@@ -1,6 +1,7 @@
 package dev.vatline.cluster;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.vatline.platform.ProcFile;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 
@@ -18,9 +19,9 @@ record Room(long memoryBytes, long openFiles) {
         var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         // The total knows a container's limit. Linux's own estimate knows which caches can be dropped.
         long memoryBytes = system.getTotalMemorySize();
-        String available = ProcessFacts.labelled(Path.of("/proc/meminfo"), "MemAvailable:");
+        String available = ProcFile.labelled(Path.of("/proc/meminfo"), "MemAvailable:");
         if (!available.isEmpty()) {
-            memoryBytes = Math.min(memoryBytes, Long.parseLong(available.replace(" kB", "")) << 10);
+            memoryBytes = Math.min(memoryBytes, ProcFile.bytes(available));
         }
         return new Room(memoryBytes, system.getMaxFileDescriptorCount());
     }

@@ -2,9 +2,11 @@ package dev.vatline.node;
 
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.Storage;
+import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Everything outside itself that a node touches, real or simulated.
@@ -12,4 +14,5 @@ import java.util.List;
  * @param loops connections must be accepted on the first
  * @param seed must differ at each start
  */
-public record Machine(List<Loop> loops, Dialer dialer, Storage storage, LogTuning logTuning, long seed) {}
+public record Machine(
+        List<Loop> loops, Dialer dialer, Storage storage, LogTuning logTuning, long seed, Supplier<Usage> usage) {}

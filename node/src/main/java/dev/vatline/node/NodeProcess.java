@@ -6,6 +6,7 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.NodeConfig;
 import dev.vatline.node.telemetry.Exporter;
+import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.inject.Injection;
@@ -58,7 +59,8 @@ public final class NodeProcess implements AutoCloseable {
                 network,
                 folder.storage(),
                 LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
-                new SecureRandom().nextLong());
+                new SecureRandom().nextLong(),
+                Usage::ofThisProcess);
         ClassLoader programs = loaderOf(config.programs());
         node = Node.start(config.name(), founding, config.tuning(), machine, map -> opener(map, programs), _ -> {});
         exporter = exporter(config);

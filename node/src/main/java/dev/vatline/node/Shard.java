@@ -145,7 +145,7 @@ final class Shard implements Channels.Events {
                 channels.packetsSent(),
                 hosts.all().stream().map(Host::report).toList(),
                 backlogs,
-                meters.read(tracer));
+                meters.read(tracer, channels.bytesSent(), node.machine.usage().get()));
     }
 
     void handOver(Runnable then) {

@@ -4,6 +4,7 @@ import dev.vatline.node.KernelOpener;
 import dev.vatline.node.Machine;
 import dev.vatline.node.Node;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
@@ -49,7 +50,7 @@ final class NodeStarter {
         List<Loop> loops =
                 Stream.generate(process::newLoop).limit(plan.kernelsPerNode).toList();
         Machine machine = new Machine(
-                loops, host, disk.storage(), plan.logTuning, engine.newRandom().nextLong());
+                loops, host, disk.storage(), plan.logTuning, engine.newRandom().nextLong(), () -> Usage.NONE);
         Node node = Node.start(
                 host.name(),
                 founding,

@@ -6,10 +6,8 @@ import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
-import dev.vatline.cluster.LocalNode;
 import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -70,8 +68,6 @@ public final class ChainBench {
         }
     }
 
-    private record Usage(long nanos, long cpuNanos) {}
-
     private ChainBench() {}
 
     /** Starts a cluster on this machine, with the delay and loss injected between its regions. */
@@ -87,19 +83,9 @@ public final class ChainBench {
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client =
                         Client.connect(cluster.clientOptions(cluster.regions().getFirst()))) {
-            List<Usage> usage = new ArrayList<>();
             Generator generator = new Generator(client, settings, new Share("local", 0, 1), progress);
-            Consumer<Boolean> read = _ -> usage.add(new Usage(System.nanoTime(), Nodes.cpuNanos(cluster)));
-            Figures figures = Nodes.whileAlive(cluster, client, () -> generator.run(read));
-            double cores = (double) (usage.getLast().cpuNanos - usage.getFirst().cpuNanos)
-                    / (usage.getLast().nanos - usage.getFirst().nanos);
-            long resident = cluster.nodes().stream()
-                    .mapToLong(LocalNode::residentBytes)
-                    .max()
-                    .orElseThrow();
-            return figures.put("cores_per_node", cores / nodes)
-                    .put("largest_rss_bytes", (double) resident)
-                    .put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
+            Figures figures = Nodes.whileAlive(cluster, client, () -> generator.run(cluster.operatorOptions()));
+            return figures.put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
         }
     }
 
@@ -107,7 +93,7 @@ public final class ChainBench {
     public static Figures runOn(ClientOptions cluster, Settings settings, Share share, Consumer<String> progress) {
         try (Client client = Client.connect(cluster)) {
             Generator generator = new Generator(client, settings, share, progress);
-            Figures figures = generator.run(_ -> {});
+            Figures figures = generator.run(cluster);
             generator.cleanUp();
             return figures;
         }

@@ -7,6 +7,8 @@ import dev.vatline.bench.load.Latencies;
 import dev.vatline.bench.load.Mix;
 import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.cluster.Inspector;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,8 +51,18 @@ final class Generator {
         board = client.getOrCreate(boardName, Board.class, Blueprint.of(Board.Saved.class, share.generators(), terms));
     }
 
-    /** @param measuring hears true and false as the measured time starts and ends */
-    Figures run(Consumer<Boolean> measuring) {
+    /** @param operator how to ask the nodes what they have spent */
+    Figures run(ClientOptions operator) {
+        try (Inspector inspector = new Inspector(operator)) {
+            Costs costs = new Costs(inspector);
+            Figures figures = measure(costs);
+            double timedCalls = settings.chainsPerSecond() * share.generators() * (Plan.HOPS + 1);
+            costs.addTo(figures, layout.nodes, figures.get("vat_calls_per_s") + timedCalls);
+            return figures;
+        }
+    }
+
+    private Figures measure(Costs costs) {
         meet("joined");
         setUp();
         Stopwatch stopwatch = new Stopwatch(client, layout, settings, share.generator(), progress);
@@ -62,11 +74,11 @@ final class Generator {
         stopwatch.run(settings.warmUp(), false);
 
         progress.accept("measuring for " + settings.length().toSeconds() + " s");
-        measuring.accept(true);
+        costs.read();
         var first = sample();
         stopwatch.run(settings.length(), true);
         var last = sample();
-        measuring.accept(false);
+        costs.read();
         Ledger own = stopwatch.finish();
 
         progress.accept("draining and checking");

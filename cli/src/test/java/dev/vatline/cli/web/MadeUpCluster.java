@@ -6,6 +6,7 @@ import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
@@ -78,7 +79,9 @@ final class MadeUpCluster {
                         commits,
                         0,
                         0,
-                        0));
+                        0,
+                        0,
+                        Usage.NONE));
     }
 
     private static ReplicaReport replica(int kernel, @Nullable Census census) {

@@ -5,6 +5,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -30,6 +31,9 @@ final class NodeMetrics {
         out.gauge("vatline_peer_connections", "Connections to other nodes.").add(report.connections());
         out.counter("vatline_peer_packets_sent_total", "Packets sent to other nodes.")
                 .add(report.packetsSent());
+        out.counter("vatline_peer_sent_bytes_total", "Bytes sent to other nodes, before TLS.")
+                .add(report.vitals().bytesSent());
+        writeUsage(report.vitals().usage(), out);
         out.gauge("vatline_map_version", "The version of the cluster's map that this node has.")
                 .add(report.mapVersion());
         writeReplicas(report.replicas(), out);
@@ -53,6 +57,16 @@ final class NodeMetrics {
         out.counter("vatline_spans_total", "Spans recorded.").add(vitals.spans());
         out.counter("vatline_spans_skipped_total", "Sampled turns that came too fast to be recorded.")
                 .add(vitals.skippedSpans());
+    }
+
+    private static void writeUsage(Usage usage, Exposition out) {
+        out.counter("vatline_cpu_seconds_total", "Processor time of the node's process.")
+                .addSeconds(usage.cpuNanos() / 1000);
+        out.counter("vatline_collector_pause_seconds_total", "Time for which the collector stopped the node.")
+                .addSeconds(usage.pauseMillis() * 1000);
+        out.counter("vatline_allocated_bytes_total", "Bytes allocated on the heap.")
+                .add(usage.allocatedBytes());
+        out.gauge("vatline_resident_bytes", "The process's resident memory.").add(usage.residentBytes());
     }
 
     private static void writeReplicas(List<ReplicaReport> replicas, Exposition out) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.Backlog;
 import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.Collections;
 import java.util.List;
@@ -47,7 +48,17 @@ class NodeMetricsTest {
 
     private static String write(List<Backlog> backlogs, Predicate<String> mayName) {
         Vitals vitals = new Vitals(
-                "1.0", 0, 0, 0, 0, Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 1L), 1_500_000, 0, 0);
+                "1.0",
+                0,
+                0,
+                0,
+                0,
+                Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 1L),
+                1_500_000,
+                0,
+                0,
+                0,
+                Usage.NONE);
         Exposition out = new Exposition();
         NodeMetrics.write(new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals), mayName, out);
         return out.toString();

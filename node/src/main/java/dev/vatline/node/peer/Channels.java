@@ -65,6 +65,7 @@ public final class Channels {
     private boolean isCheckScheduled;
     private boolean isStopped;
     private long packetsSent;
+    private long bytesSent;
 
     public Channels(Loop loop, int loopNumber, Self self, Dialer dialer, Events events) {
         this.loop = loop;
@@ -86,12 +87,21 @@ public final class Channels {
             return true;
         }
         Line line = line(node, lane);
+        if (line == null) {
+            return false;
+        }
+        byte[] packet = message.encode();
         packetsSent++;
-        return line != null && line.send(message.encode(), isAwaited);
+        bytesSent += packet.length;
+        return line.send(packet, isAwaited);
     }
 
     public long packetsSent() {
         return packetsSent;
+    }
+
+    public long bytesSent() {
+        return bytesSent;
     }
 
     public int connections() {

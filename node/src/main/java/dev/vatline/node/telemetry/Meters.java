@@ -19,7 +19,7 @@ public final class Meters {
         startMillis = loop.steadyMillis();
     }
 
-    public Vitals read(Tracer tracer) {
+    public Vitals read(Tracer tracer, long bytesSent, Usage usage) {
         return new Vitals(
                 Version.NAME,
                 loop.steadyMillis() - startMillis,
@@ -29,7 +29,9 @@ public final class Meters {
                 Arrays.stream(commitCounts).boxed().toList(),
                 commitMicros,
                 tracer.recorded(),
-                tracer.skipped());
+                tracer.skipped(),
+                bytesSent,
+                usage);
     }
 
     void committed(Batch batch, long tookMicros) {

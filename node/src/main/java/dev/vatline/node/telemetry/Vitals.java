@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
  *     and then all slower ones
  * @param commitMicros the sum of those times
  * @param skippedSpans sampled turns that came too fast to be recorded
+ * @param bytesSent to other nodes, before TLS
  */
 public record Vitals(
         String version,
@@ -22,7 +23,9 @@ public record Vitals(
         List<Long> commitCounts,
         long commitMicros,
         long spans,
-        long skippedSpans) {
+        long skippedSpans,
+        long bytesSent,
+        Usage usage) {
     public static final List<Long> COMMIT_BOUNDS_MICROS = List.of(
             100L,
             250L,
@@ -52,6 +55,8 @@ public record Vitals(
                         .toList(),
                 commitMicros + other.commitMicros,
                 spans + other.spans,
-                skippedSpans + other.skippedSpans);
+                skippedSpans + other.skippedSpans,
+                bytesSent + other.bytesSent,
+                usage);
     }
 }

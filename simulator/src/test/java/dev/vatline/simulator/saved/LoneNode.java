@@ -14,6 +14,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
@@ -62,7 +63,13 @@ final class LoneNode implements AutoCloseable {
                 NAME,
                 founding,
                 Tuning.DEFAULT,
-                new Machine(List.of(loop), this::dial, folder.storage(), LogTuning.TINY, random.nextLong()),
+                new Machine(
+                        List.of(loop),
+                        this::dial,
+                        folder.storage(),
+                        LogTuning.TINY,
+                        random.nextLong(),
+                        () -> Usage.NONE),
                 topology -> {
                     var runtime = new VatRuntime(topology, Desk.class.getClassLoader());
                     return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id), settings);

@@ -1,0 +1,30 @@
+package dev.vatline.node.telemetry;
+
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.ThreadMXBean;
+import dev.vatline.platform.ProcFile;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+
+/**
+ * What a node's process has used since it started.
+ *
+ * @param pauseMillis for which the collector stopped it
+ * @param residentBytes now; zero except on Linux
+ */
+public record Usage(long cpuNanos, long allocatedBytes, long pauseMillis, long residentBytes) {
+    /** That of a simulated node. */
+    public static final Usage NONE = new Usage(0, 0, 0, 0);
+
+    public static Usage ofThisProcess() {
+        return new Usage(
+                ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
+                ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes(),
+                ManagementFactory.getGarbageCollectorMXBeans().stream()
+                        .filter(collector -> !collector.getName().endsWith("Cycles"))
+                        .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                        .sum(),
+                ProcFile.bytes(ProcFile.labelled(Path.of("/proc/self/status"), "VmRSS:")));
+    }
+}
