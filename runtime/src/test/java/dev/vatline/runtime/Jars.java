@@ -1,5 +1,8 @@
 package dev.vatline.runtime;
 
+import dev.vatline.runtime.vat.Code;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,6 +52,10 @@ public final class Jars {
         Map<String, byte[]> files = new TreeMap<>();
         classes.forEach((name, bytes) -> files.put(name.replace('.', '/') + ".class", bytes.toByteArray()));
         return zip(files);
+    }
+
+    public static Bench bench(Code code) {
+        return new Bench(delivery -> new TurnRunner(new TurnScope(delivery), code).run(_ -> null));
     }
 
     public static byte[] zip(Map<String, byte[]> files) {
