@@ -32,7 +32,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- As on a small node, so that a guard which acts too late fails the tests. -->
-          <argLine>-Xmx256m -XX:+ExitOnOutOfMemoryError</argLine>
+          <argLine>-Xmx256m -XX:+ExitOnOutOfMemoryError --enable-native-access=ALL-UNNAMED -XX:+UseCountedLoopSafepoints -XX:LoopStripMiningIter=1000</argLine>
         </configuration>
       </plugin>
     </plugins>

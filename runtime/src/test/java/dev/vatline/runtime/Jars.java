@@ -12,6 +12,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import javax.tools.*;
@@ -29,7 +30,11 @@ public final class Jars {
     private Jars() {}
 
     /** A jar of classes in the package {@code app}, from one file named App.java. */
-    public static synchronized byte[] compile(String source) {
+    public static byte[] compile(String source, String... options) {
+        return zip(classes(source, options));
+    }
+
+    public static synchronized Map<String, byte[]> classes(String source, String... options) {
         Map<String, ByteArrayOutputStream> classes = new TreeMap<>();
         JavaFileManager output = new ForwardingJavaFileManager<>(FILES) {
             @Override
@@ -45,13 +50,20 @@ public final class Jars {
         };
         StringWriter errors = new StringWriter();
         JavaFileObject file = SimpleJavaFileObject.forSource(URI.create("memory:///App.java"), IMPORTS + source);
-        if (!COMPILER.getTask(errors, output, null, List.of("-proc:none"), null, List.of(file))
+        if (!COMPILER.getTask(
+                        errors,
+                        output,
+                        null,
+                        Stream.concat(Stream.of("-proc:none"), Stream.of(options))
+                                .toList(),
+                        null,
+                        List.of(file))
                 .call()) {
             throw new AssertionError(errors.toString());
         }
         Map<String, byte[]> files = new TreeMap<>();
         classes.forEach((name, bytes) -> files.put(name.replace('.', '/') + ".class", bytes.toByteArray()));
-        return zip(files);
+        return files;
     }
 
     public static Bench bench(Code code) {

@@ -5,11 +5,8 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.kernel.turn.Value;
-import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.value.Values;
 import dev.vatline.runtime.vat.Code;
-import dev.vatline.runtime.vat.TurnRunner;
-import dev.vatline.runtime.vat.TurnScope;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
@@ -54,37 +51,16 @@ public final class TurnCost {
         }
     }
 
-    private static final String DEPLOYED = """
-            interface Counter extends Remote { Promise<Long> increment(byte[] payload); Promise<Long> compute(); }
-            class Tally extends Durable<Void> implements Counter {
-              long count;
-              public Promise<Long> increment(byte[] payload) { return Promise.of(++count); }
-              public Promise<Long> compute() {
-                Map<Integer, Long> sums = new HashMap<>();
-                for (int i = 0; i < 1000; i++) { sums.merge(i % 10, (long) i, Long::sum); }
-                return Promise.of(sums.get(0));
-              }
-            }
-            """;
-
     private TurnCost() {}
 
     public static void main(String[] arguments) {
         Code trusted = _ -> Tally.class;
-        Bench bench = bench(trusted);
+        Bench bench = Jars.bench(trusted);
         long tally = bench.create("Tally");
         byte[] payload = new byte[100];
         time("increment", 1_000_000, bench, tally, "increment", payload);
         time("send and wait", 1_000_000, bench, tally, "forward", bench.reference(tally), payload);
         time("refusal", 1_000_000, bench, tally, "refuse");
-        Bench metered = bench(LoadedProgram.load(Jars.compile(DEPLOYED)));
-        long deployed = metered.create("app.Tally");
-        time("increment, metered", 1_000_000, metered, deployed, "increment", payload);
-        time("1,000 map updates, metered", 10_000, metered, deployed, "compute");
-    }
-
-    private static Bench bench(Code code) {
-        return new Bench(delivery -> new TurnRunner(new TurnScope(delivery), code).run(_ -> null));
     }
 
     private static void time(String name, int turns, Bench bench, long object, String method, Object... arguments) {

@@ -4,6 +4,7 @@ import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Visits a value as the JDK's {@code toString}, {@code hashCode} and {@code equals} would, at one step for each part.
+ * Visits a value as the JDK's {@code toString} would, at one step for each part.
  * So a shared part counts each time it is reached. The program's own objects are not entered: they meter themselves.
  *
  * @param countsPrimitiveArrays only the methods of {@link Arrays} look inside those
@@ -33,6 +34,8 @@ record Extent(Meter meter, boolean countsPrimitiveArrays) {
         meter.step();
         return switch (value) {
             case null -> SMALL_VALUE_CHARACTERS;
+            case String text -> text.length();
+            case Integer _, Long _ -> SMALL_VALUE_CHARACTERS;
             case CharSequence text -> text.length();
             case Object[] items -> visitParts(value, Arrays.asList(items));
             case Object own when own.getClass().getClassLoader() != null -> SMALL_VALUE_CHARACTERS;
@@ -43,6 +46,7 @@ record Extent(Meter meter, boolean countsPrimitiveArrays) {
             case Map.Entry<?, ?> entry -> visitParts(value, Arrays.asList(entry.getKey(), entry.getValue()));
             case Optional<?> optional -> visitParts(value, Arrays.asList(optional.orElse(null), null));
             case AtomicReference<?> box -> visitParts(value, Arrays.asList(box.get(), null));
+            case BitSet bits -> (double) bits.cardinality() * 2 * SMALL_VALUE_CHARACTERS;
             case StringJoiner joiner -> joiner.length();
             case Throwable error -> visit(error.getMessage());
             default -> {

@@ -1,15 +1,12 @@
 package dev.vatline.runtime.program;
 
-import java.math.BigInteger;
-import java.util.Collection;
 import java.util.HexFormat;
-import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out from a JDK call's operands what it will cost, and aborts the turn before a call that it cannot afford.
+ * Works out from a JDK call's operands what it will cost, and aborts the turn before a call that it cannot afford. That
+ * is needed where the {@link Watchdog} would be too late: for much memory at once, and for one search of a text.
  * {@link Precaution} says which of these comes before which call.
  */
 public final class Forecast {
@@ -22,12 +19,11 @@ public final class Forecast {
     /** Characters are compared many at a time. */
     private static final int CHARACTERS_PER_COMPARISON = 16;
 
-    private static final int MAX_MODULAR_BITS = 4096;
-    private static final int MAX_PRIME_SEARCH_BITS = 1024;
+    private static final long MAX_COMPARISONS = 500_000_000;
     private static final float MIN_LOAD_FACTOR = 0.1f;
 
-    /** A format specifier's width and precision. */
-    private static final Pattern SPECIFIER = Pattern.compile("%(?:%|(?:\\d++\\$)?[-#+ 0,(<]*+(\\d*+)\\.?(\\d*+))");
+    /** What can stand between a format's percent sign and its conversion, apart from digits. */
+    private static final String FORMAT_FLAGS = "-#+ ,(<$.";
 
     private Forecast() {}
 
@@ -51,78 +47,53 @@ public final class Forecast {
         }
         double padding = 0;
         int specifiers = 0;
-        for (Matcher specifier = SPECIFIER.matcher(text); specifier.find(); specifiers++) {
-            padding += number(specifier.group(1)) + number(specifier.group(2));
+        for (int at = text.indexOf('%'); at >= 0; at = text.indexOf('%', at + 1)) {
+            specifiers++;
+            for (double number = 0; ++at < text.length(); ) {
+                char next = text.charAt(at);
+                if (next >= '0' && next <= '9') {
+                    number = 10 * number + (next - '0');
+                    continue;
+                }
+                padding += number;
+                number = 0;
+                if (FORMAT_FLAGS.indexOf(next) < 0) {
+                    break;
+                }
+            }
         }
         boolean canRepeat = text.contains("$") || text.contains("<");
         reserveText(padding + Extent.of(arguments) * (canRepeat ? specifiers : 1));
     }
 
-    /** A value will be hashed or compared. */
-    public static void compare(@Nullable Object value) {
-        if (!(value instanceof String || value instanceof Number)) {
-            Meter.current().reserveComparisons(Extent.of(value) / CHARACTERS_PER_COMPARISON);
-        }
-    }
-
-    public static void add(@Nullable Object collection, @Nullable Object added) {
-        if (collection instanceof Set) {
-            compare(added);
-        }
-    }
-
-    /** Each of {@code sought} will be looked for in {@code searched}. */
+    /** The JVM searches a text with code of its own, which nothing can interrupt. */
     public static void search(@Nullable Object searched, @Nullable Object sought) {
         if (searched instanceof CharSequence text && sought instanceof CharSequence part) {
             double places = text.length() - part.length() + 1.0;
-            Meter.current().reserveComparisons(places * part.length() / CHARACTERS_PER_COMPARISON);
-        } else if (searched instanceof Collection<?> all && sought instanceof Collection<?> some) {
-            Meter.current().reserveComparisons((all instanceof Set ? 1.0 : all.size()) * some.size());
-            compare(some);
+            if (places * part.length() / CHARACTERS_PER_COMPARISON > MAX_COMPARISONS) {
+                throw Meter.current()
+                        .abort("one search could have needed more than " + MAX_COMPARISONS + " comparisons");
+            }
         }
     }
 
-    /** A set that is the larger of the two is the one that is searched. */
-    public static void removeAll(@Nullable Object from, @Nullable Object removed) {
-        if (from instanceof Set<?> set && removed instanceof Collection<?> items && set.size() > items.size()) {
-            search(from, removed);
-        } else {
-            search(removed, from);
+    /** Each dollar sign in a replacement can stand for any group of the match. */
+    public static void expand(@Nullable Object found, @Nullable Object replacement) {
+        if (found instanceof MatchResult match && replacement instanceof String text && match.hasMatch()) {
+            int longestGroup = 0;
+            for (int group = 0; group <= match.groupCount(); group++) {
+                longestGroup = Math.max(longestGroup, match.end(group) - match.start(group));
+            }
+            double characters = text.length();
+            for (int at = text.indexOf('$'); at >= 0; at = text.indexOf('$', at + 1)) {
+                characters += longestGroup;
+            }
+            reserveText(characters);
         }
     }
 
-    public static void disjoint(@Nullable Object first, @Nullable Object second) {
-        if (first instanceof Set) {
-            search(first, second);
-        } else {
-            search(second, first);
-        }
-    }
-
-    /** Reading a number takes time in the square of its length. */
-    public static void parse(@Nullable Object digits) {
-        if (digits instanceof String text) {
-            Meter.current().reserveDigits(text.length());
-        } else if (digits instanceof char[] characters) {
-            Meter.current().reserveDigits(characters.length);
-        }
-    }
-
-    /** A modular power takes time in the cube of its length. */
-    public static void modular(@Nullable Object number) {
-        if (number instanceof BigInteger whole && whole.bitLength() > MAX_MODULAR_BITS) {
-            throw Meter.current().abort("it asked for a modular power of more than " + MAX_MODULAR_BITS + " bits");
-        }
-    }
-
-    public static void findPrime(@Nullable Object start) {
-        findPrime(start instanceof BigInteger whole ? whole.bitLength() : 0);
-    }
-
-    public static void findPrime(int bits) {
-        if (bits > MAX_PRIME_SEARCH_BITS) {
-            throw Meter.current().abort("it asked for a prime of more than " + MAX_PRIME_SEARCH_BITS + " bits");
-        }
+    public static void bit(int index) {
+        Meter.current().reserve((double) index / Byte.SIZE, Byte.BYTES);
     }
 
     /** A table with a tiny load factor doubles for each entry. */
@@ -148,28 +119,14 @@ public final class Forecast {
         }
     }
 
-    /** The JDK allocates a range before it looks at where the range starts. */
+    /** The JDK allocates a range before it looks at where the range starts, and lets its length overflow. */
     public static void copyRange(int from, int to) {
-        Meter.current().reserve((double) to - from, Long.BYTES);
-    }
-
-    /** For each capital sigma or dotted I, the JDK can go over the whole text again. */
-    public static void lowerCase(@Nullable Object value) {
-        if (value instanceof String text && text.length() > SHORT_TEXT_CHARACTERS) {
-            double special = (double) text.chars()
-                    .filter(letter -> letter == 'Σ' || letter == 'İ')
-                    .count();
-            Meter.current().reserveComparisons(special * text.length() / CHARACTERS_PER_COMPARISON);
-        }
+        Meter.current().reserve(to - from, Long.BYTES);
     }
 
     private static void reserveText(double characters) {
         if (characters > SHORT_TEXT_CHARACTERS) {
             Meter.current().reserve(characters, BYTES_PER_PRINTED_CHARACTER);
         }
-    }
-
-    private static double number(@Nullable String digits) {
-        return digits == null || digits.isEmpty() ? 0 : Double.parseDouble(digits);
     }
 }

@@ -21,8 +21,8 @@ final class Forecasting {
 
     private Forecasting() {}
 
-    /** A record's generated methods call the same methods of its components. */
-    static void recordMethod(InvokeDynamicInstruction method, CodeBuilder out) {
+    /** A record's generated {@code toString} prints its components. */
+    static void printRecord(InvokeDynamicInstruction method, CodeBuilder out) {
         List<ClassDesc> operands = method.typeSymbol().parameterList();
         int[] slots = store(operands, out);
         for (ConstantDesc argument : method.bootstrapArgs()) {
@@ -34,7 +34,7 @@ final class Forecasting {
                                 getter.owner(),
                                 getter.methodName(),
                                 getter.invocationType().returnType());
-                forecast(out, method.name().equalsString("toString") ? "print" : "compare");
+                print(out);
             }
         }
         load(operands, slots, out).with(method);
@@ -59,7 +59,7 @@ final class Forecasting {
         load(types, slots, out);
     }
 
-    static void forecast(CodeBuilder out, String method) {
-        out.invokestatic(FORECAST, method, MethodTypeDesc.of(CD_void, CD_Object));
+    static void print(CodeBuilder out) {
+        out.invokestatic(FORECAST, "print", MethodTypeDesc.of(CD_void, CD_Object));
     }
 }

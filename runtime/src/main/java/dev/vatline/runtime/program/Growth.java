@@ -21,19 +21,19 @@ enum Growth {
     STREAM;
 
     private static final Set<String> SIZED_CLASSES = AllowList.words("java/", """
-            lang/StringBuilder util/ArrayDeque util/ArrayList util/HashMap util/HashSet util/LinkedHashMap
+            lang/StringBuffer lang/StringBuilder util/ArrayDeque util/ArrayList util/HashMap util/HashSet util/LinkedHashMap
             util/LinkedHashSet util/PriorityQueue
             """);
     private static final Set<String> SIZED_METHODS = AllowList.words("", """
             allocate copyOf ensureCapacity nCopies newHashMap newHashSet newLinkedHashMap
-            newLinkedHashSet padNext setLength windowFixed windowSliding
+            newLinkedHashSet padNext setLength setSize windowFixed windowSliding
             """);
     private static final Set<String> DIGIT_METHODS = AllowList.words("", """
-            clearBit divide flipBit movePointLeft movePointRight scaleByPowerOfTen setBit setScale
+            clearBit divide flipBit movePointLeft movePointRight probablePrime scaleByPowerOfTen setBit setScale
             shiftLeft shiftRight
             """);
     private static final Set<String> STREAM_SOURCES = AllowList.words("", """
-            boxed chars codePoints datesUntil doubles equiDoubles gather generate ints iterate lines longs range
+            chars codePoints concat datesUntil doubles equiDoubles gather generate ints iterate lines longs range
             rangeClosed results rngs splits
             """);
 
@@ -44,13 +44,14 @@ enum Growth {
         }
         String name = member.name().stringValue();
         MethodTypeDesc type = MethodTypeDesc.ofDescriptor(member.type().stringValue());
-        if (STREAM_SOURCES.contains(name) && type.returnType().displayName().endsWith("Stream")) {
+        if ((STREAM_SOURCES.contains(name) || owner.equals("java/util/BitSet"))
+                && type.returnType().displayName().endsWith("Stream")) {
             return STREAM;
         } else if (!type.parameterList().contains(ConstantDescs.CD_int)) {
             return null;
         } else if (owner.startsWith("java/math/")) {
             boolean precision = name.equals("<init>")
-                    && (owner.endsWith("MathContext") || type.descriptorString().equals("(ILjava/util/Random;)V"));
+                    && (owner.endsWith("MathContext") || type.descriptorString().endsWith("ILjava/util/Random;)V"));
             return name.equals("pow") ? POWER : DIGIT_METHODS.contains(name) || precision ? DIGITS : null;
         } else if (name.equals("repeat")) {
             return COPIES;

@@ -8,15 +8,12 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.AccessFlag;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /** Checks a program's bytecode against the {@link AllowList}. Each problem names its class and line. */
 final class Inspector {
@@ -38,61 +35,46 @@ final class Inspector {
     private final Map<String, ClassModel> classes;
     private final Set<String> problems = new LinkedHashSet<>();
 
-    /** Where each static field is first used, by its class's internal name, a dot and its own name. */
-    private final Map<String, String> staticPlaces = new HashMap<>();
+    private final Places places;
+    private Supplier<String> place = () -> "";
 
-    private ClassModel current;
-    private int line;
-
-    Inspector(NavigableMap<String, ClassModel> classes) {
+    Inspector(Map<String, ClassModel> classes, Places places) {
         this.classes = classes;
-        this.current = classes.firstEntry().getValue();
+        this.places = places;
     }
 
     /** Throws {@link ProgramRefused} if anything is not allowed. */
     void inspect() {
-        for (ClassModel model : classes.values()) {
-            current = model;
-            inspectClass();
-        }
-        for (ClassModel model : classes.values()) {
-            for (FieldModel field : model.fields()) {
-                if (field.flags().has(AccessFlag.STATIC) && !field.flags().has(AccessFlag.FINAL)) {
-                    problems.add(placeOfStatic(
-                                    model.thisClass().asInternalName(),
-                                    field.fieldName().stringValue())
-                            + " is not final: vats cannot share mutable state");
-                }
-            }
-        }
+        classes.forEach(this::inspectClass);
         ProgramRefused.throwIfAny(problems);
     }
 
-    /** A static field's place and name, to start a sentence. */
-    String placeOfStatic(String owner, String field) {
-        return staticPlaces.getOrDefault(owner + "." + field, dotted(owner)) + ": the static field " + field;
-    }
-
-    private void inspectClass() {
-        line = current.methods().stream()
-                .mapToInt(Inspector::firstLine)
-                .filter(first -> first > 0)
-                .min()
-                .orElse(0);
-        if (current.majorVersion() < OLDEST_CLASS_VERSION) {
+    private void inspectClass(String name, ClassModel type) {
+        place = () -> places.ofClass(name);
+        if (type.majorVersion() < OLDEST_CLASS_VERSION) {
             refuse("it was compiled for Java 8 or earlier: compile it for a later release");
         }
-        String parent = current.superclass().map(ClassEntry::asInternalName).orElse("");
+        String parent = type.superclass().map(ClassEntry::asInternalName).orElse("");
         if (!classes.containsKey(parent) && !AllowList.allowsSuperclass(parent)) {
             refuse("extending " + dotted(parent) + " is not allowed");
         }
-        current.interfaces().forEach(type -> checkType(type.asSymbol()));
-        current.methods().forEach(this::inspectMethod);
+        type.interfaces().forEach(implemented -> checkImplementing(implemented.asInternalName()));
+        for (FieldModel field : type.fields()) {
+            String fieldName = field.fieldName().stringValue();
+            if (field.flags().has(AccessFlag.STATIC) && !field.flags().has(AccessFlag.FINAL)) {
+                place = () -> places.ofMember(name, fieldName);
+                refuse("the static field " + fieldName + " is not final: vats cannot share mutable state");
+            }
+        }
+        type.methods().forEach(method -> inspectMethod(type, method));
     }
 
-    private void inspectMethod(MethodModel method) {
-        line = firstLine(method);
+    private void inspectMethod(ClassModel type, MethodModel method) {
         String name = method.methodName().stringValue();
+        place = () -> Site.all(type, method)
+                .findFirst()
+                .map(Site::toString)
+                .orElseGet(() -> places.ofMember(type.thisClass().asInternalName(), name));
         if (method.flags().has(AccessFlag.NATIVE)) {
             refuse("the native method " + name + " is not allowed");
         }
@@ -108,22 +90,21 @@ final class Inspector {
                 && AllowList.objection(name) != null) {
             refuse("an abstract method cannot be named " + name);
         }
-        method.findAttribute(Attributes.code()).ifPresent(code -> code.forEach(element -> inspectCode(code, element)));
+        method.findAttribute(Attributes.code())
+                .ifPresent(code -> Site.all(type, method).forEach(site -> inspectCode(code, site)));
     }
 
-    private void inspectCode(CodeAttribute code, CodeElement element) {
-        switch (element) {
-            case LineNumber number -> line = number.line();
+    private void inspectCode(CodeAttribute code, Site site) {
+        place = site::toString;
+        switch (site.element()) {
             case InvokeInstruction call -> checkMember(call.method());
-            case FieldInstruction access -> {
-                checkMember(access.field());
-                String field =
-                        access.owner().asInternalName() + "." + access.name().stringValue();
-                if (access.opcode() == Opcode.PUTSTATIC || access.opcode() == Opcode.GETSTATIC) {
-                    staticPlaces.putIfAbsent(field, place());
+            case FieldInstruction access -> checkMember(access.field());
+            case InvokeDynamicInstruction call -> {
+                checkBootstrap(call.invokedynamic());
+                if (call.bootstrapMethod().owner().equals(MethodReferences.FACTORY)) {
+                    checkImplementing(AllowList.internalName(call.typeSymbol().returnType()));
                 }
             }
-            case InvokeDynamicInstruction call -> checkBootstrap(call.invokedynamic());
             case ConstantInstruction.LoadConstantInstruction constant -> checkConstant(constant.constantEntry());
             case MonitorInstruction _ -> refuseLock();
             case ExceptionCatch handler -> {
@@ -179,8 +160,8 @@ final class Inspector {
         } else {
             objection = AllowList.objection(owner, name);
             if (objection == null && !(member instanceof FieldRefEntry)) {
-                objection = objectionToSignature(
-                        MethodTypeDesc.ofDescriptor(member.type().stringValue()));
+                objection = AllowList.objection(
+                        MethodTypeDesc.ofDescriptor(member.type().stringValue()), classes::containsKey);
             }
         }
         if (AllowList.isUnmeteredOverload(fullName(member) + member.type().stringValue())) {
@@ -192,14 +173,6 @@ final class Inspector {
         }
     }
 
-    private @Nullable String objectionToSignature(MethodTypeDesc signature) {
-        return Stream.concat(signature.parameterList().stream(), Stream.of(signature.returnType()))
-                .filter(type -> !allows(type))
-                .map(type -> "it uses " + type.displayName() + ", which is not on the list of what programs may use")
-                .findFirst()
-                .orElse(null);
-    }
-
     private boolean declares(String owner, MemberRefEntry member) {
         return member instanceof FieldRefEntry
                 || Objects.requireNonNull(classes.get(owner)).methods().stream()
@@ -209,22 +182,16 @@ final class Inspector {
                                                 .equalsString(member.type().stringValue()));
     }
 
-    private void checkType(ClassDesc type) {
-        if (!allows(type)) {
-            refuse(type.packageName() + "." + type.displayName() + " is not on the list of what programs may use");
+    private void checkImplementing(String name) {
+        if (!classes.containsKey(name) && !AllowList.allowsImplementing(name)) {
+            refuse("implementing " + dotted(name) + " is not allowed");
         }
     }
 
-    private boolean allows(ClassDesc type) {
-        if (type.isArray()) {
-            return allows(type.componentType());
+    private void checkType(ClassDesc type) {
+        if (!AllowList.allowsType(type, classes::containsKey)) {
+            refuse(type.packageName() + "." + type.displayName() + " is not on the list of what programs may use");
         }
-        if (type.isPrimitive()) {
-            return true;
-        }
-        String name =
-                type.descriptorString().substring(1, type.descriptorString().length() - 1);
-        return classes.containsKey(name) || AllowList.allowsClass(name);
     }
 
     private void refuseLock() {
@@ -232,23 +199,10 @@ final class Inspector {
     }
 
     private void refuse(String problem) {
-        problems.add(place() + ": " + problem);
-    }
-
-    private String place() {
-        String name = dotted(current.thisClass().asInternalName());
-        String file = current.findAttribute(Attributes.sourceFile())
-                .map(source -> source.sourceFile().stringValue() + ":")
-                .orElse("line ");
-        return line == 0 ? name : name + " (" + file + line + ")";
-    }
-
-    private static int firstLine(MethodModel method) {
-        return method.code()
-                .flatMap(code -> code.findAttribute(Attributes.lineNumberTable()))
-                .flatMap(table -> table.lineNumbers().stream().findFirst())
-                .map(LineNumberInfo::lineNumber)
-                .orElse(0);
+        // One more than is shown, to know that there are more. Finding a place is slow.
+        if (problems.size() <= ProgramRefused.PROBLEMS_SHOWN) {
+            problems.add(place.get() + ": " + problem);
+        }
     }
 
     private static String fullName(MemberRefEntry member) {

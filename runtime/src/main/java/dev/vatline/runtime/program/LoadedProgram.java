@@ -7,49 +7,56 @@ import dev.vatline.runtime.value.ValueException;
 import dev.vatline.runtime.value.Values;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
-import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.constant.ClassDesc;
-import java.lang.reflect.AccessFlag;
 import java.lang.reflect.Modifier;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** One version of a deployed program: checked, metered and initialized, in a class loader of its own. */
 public final class LoadedProgram implements Code {
-    private final Map<String, ObjectType> durableTypes = new TreeMap<>();
+    /** How a {@link ValueException} starts if it is about a field or a method. */
+    private static final Pattern MEMBER_AT_FAULT = Pattern.compile("(?:field )?[^ .]+\\.([^ .:]+): ");
 
-    private LoadedProgram() {}
+    private final Map<String, ObjectType> durableTypes = new TreeMap<>();
+    private Duration maxProcessorTime = Meter.MAX_PROCESSOR_TIME;
+
+    /** What initializers make can stay for good, so all of them share one turn's allowance. */
+    private long initializersBytes;
+
+    private LoadedProgram(Map<String, ClassModel> models) {
+        Places places = new Places(models);
+        new Inspector(models, places).inspect();
+        ProgramLoader loader = new ProgramLoader(models, places);
+        List<Class<?>> classes = new ArrayList<>();
+        Origins origins =
+                Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, loader, places))));
+        new Statics(loader, places, origins).check(classes);
+        addDurableTypes(classes, places);
+    }
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
     public static LoadedProgram load(byte[] jar) {
         // Initializers are the program's code. They must not act in the turn of the host that is checking them.
         CurrentTurn outer = CurrentTurn.set(null);
         try {
-            NavigableMap<String, ClassModel> models = Jar.programClasses(jar);
-            Inspector inspector = new Inspector(models);
-            inspector.inspect();
-            Loader loader = new Loader(models);
-            List<Class<?>> classes =
-                    models.keySet().stream().<Class<?>>map(loader::initialize).toList();
-            Statics.check(classes, loader, inspector);
-            LoadedProgram program = new LoadedProgram();
-            program.addDurableTypes(classes);
-            return program;
-        } catch (IllegalArgumentException | IndexOutOfBoundsException | TypeNotPresentException | LinkageError error) {
+            return new LoadedProgram(Jar.programClasses(jar));
+        } catch (IllegalArgumentException | IndexOutOfBoundsException | LinkageError error) {
             throw new ProgramRefused("the jar has a class that cannot be loaded: " + error);
         } finally {
             CurrentTurn.set(outer);
         }
+    }
+
+    /** Lets a test of many runaway turns wait less for each. */
+    void limitProcessorTime(Duration limit) {
+        maxProcessorTime = limit;
     }
 
     public Collection<ObjectType> durableTypes() {
@@ -78,7 +85,7 @@ public final class LoadedProgram implements Code {
 
     @Override
     public void startBudget() {
-        Meter.current().start();
+        Meter.current().start(maxProcessorTime);
     }
 
     @Override
@@ -87,93 +94,69 @@ public final class LoadedProgram implements Code {
     }
 
     @Override
+    public void endBudget() {
+        Meter.current().end();
+    }
+
+    @Override
     public void noteThrown(Throwable error) {
         Meter.current().noteThrown(error);
     }
 
-    private void addDurableTypes(List<Class<?>> classes) {
+    /** All at once and now, because an initializer that was aborted in one vat's turn would fail every vat. */
+    private Class<?> initialize(String internalName, ProgramLoader loader, Places places) {
+        String name = internalName.replace('/', '.');
+        Meter meter = Meter.current();
+        try {
+            Class<?> type = Class.forName(name, false, loader);
+            // This links it, and finds a missing class in a field's type, before the clock starts.
+            var _ = type.getDeclaredFields();
+            startBudget();
+            Class.forName(name, true, loader);
+            initializersBytes += meter.allocatedBytes();
+            meter.checkTotal((double) initializersBytes);
+            checkBudget();
+            return type;
+        } catch (ClassNotFoundException | Error error) {
+            Throwable cause = error.getClass() == ExceptionInInitializerError.class
+                    ? Objects.requireNonNullElse(error.getCause(), error)
+                    : error;
+            // An exception of the program's own class would run its code to describe itself.
+            throw new ProgramRefused(
+                    loader.owns(cause.getClass())
+                            ? places.ofMember(internalName, "<clinit>") + ": the class cannot be initialized: "
+                                    + cause.getClass().getName()
+                            : places.ofError(cause, internalName) + ": the class cannot be initialized: "
+                                    + describe(cause));
+        } finally {
+            endBudget();
+        }
+    }
+
+    private static String describe(Throwable error) {
+        return error instanceof Meter.TurnAborted aborted ? aborted.reason : error.toString();
+    }
+
+    private void addDurableTypes(List<Class<?>> classes, Places places) {
         List<String> problems = new ArrayList<>();
         for (Class<?> type : classes) {
+            String name = Places.nameOf(type);
             try {
                 if (Durable.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers())) {
                     ObjectType durable = ObjectType.of(type);
                     durable.interfaces().values().forEach(RemoteType::of);
                     if (durableTypes.put(durable.savedName(), durable) != null) {
-                        problems.add("two classes are saved as " + durable.savedName());
+                        problems.add(places.ofClass(name) + ": two classes are saved as " + durable.savedName());
                     }
                 }
             } catch (ValueException error) {
-                problems.add(type.getName() + ": " + error.getMessage());
+                Matcher member = MEMBER_AT_FAULT.matcher(error.getMessage());
+                String place = member.lookingAt() ? places.ofMember(name, member.group(1)) : places.ofClass(name);
+                problems.add(place + ": " + error.getMessage());
+            } catch (TypeNotPresentException | LinkageError error) {
+                problems.add(places.ofClass(name) + ": the class cannot be loaded: " + error);
             }
         }
         ProgramRefused.throwIfAny(problems);
-    }
-
-    /** Sees the program's own classes, the JDK's, the API and the meter. It cannot see the rest of the node. */
-    private static final class Loader extends ClassLoader {
-        private static final Set<String> METERING_CLASSES =
-                Set.of(Meter.class.getName(), Forecast.class.getName(), Streams.class.getName(), Texts.class.getName());
-
-        private final Map<String, byte[]> metered = new HashMap<>();
-
-        /** What initializers make can stay for good, so all of them share one turn's allowance. */
-        private long initializersBytes;
-
-        Loader(Map<String, ClassModel> models) {
-            super("vat-program", ClassLoader.getPlatformClassLoader());
-            Set<ClassDesc> interfaces = new HashSet<>();
-            Map<ClassDesc, ClassDesc> parents = new HashMap<>();
-            for (ClassModel model : models.values()) {
-                if (model.flags().has(AccessFlag.INTERFACE)) {
-                    interfaces.add(model.thisClass().asSymbol());
-                } else {
-                    parents.put(
-                            model.thisClass().asSymbol(),
-                            model.superclass().map(ClassEntry::asSymbol).orElseThrow());
-                }
-            }
-            ClassHierarchyResolver hierarchy = ClassHierarchyResolver.of(interfaces, parents)
-                    .orElse(ClassHierarchyResolver.ofClassLoading(Durable.class.getClassLoader()));
-            models.forEach((name, model) -> metered.put(name.replace('/', '.'), Metering.rewrite(model, hierarchy)));
-        }
-
-        /** All at once and now, because an initializer that was aborted in one vat's turn would fail every vat. */
-        Class<?> initialize(String internalName) {
-            String name = internalName.replace('/', '.');
-            try {
-                Class<?> type = Class.forName(name, false, this);
-                Meter.current().start();
-                Class.forName(name, true, this);
-                long allocatedBytes = Meter.current().allocatedBytes();
-                Meter.current().reserve((double) initializersBytes, Byte.BYTES);
-                initializersBytes += allocatedBytes;
-                Meter.current().throwIfAborted();
-                return type;
-            } catch (ClassNotFoundException | Error error) {
-                Throwable cause = error.getClass() == ExceptionInInitializerError.class ? error.getCause() : error;
-                throw new ProgramRefused(
-                        name + " cannot be initialized: " + describe(Objects.requireNonNullElse(cause, error)));
-            }
-        }
-
-        @Override
-        protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-            if (name.startsWith("dev.vatline.api.") || METERING_CLASSES.contains(name)) {
-                return Class.forName(name, false, Meter.class.getClassLoader());
-            }
-            byte[] bytes = metered.get(name);
-            if (bytes == null) {
-                return super.loadClass(name, resolve);
-            }
-            synchronized (this) {
-                Class<?> loaded = findLoadedClass(name);
-                return loaded == null ? defineClass(name, bytes, 0, bytes.length) : loaded;
-            }
-        }
-
-        /** An exception of the program's own class would run its code to describe itself. */
-        private String describe(Throwable error) {
-            return equals(error.getClass().getClassLoader()) ? error.getClass().getName() : error.toString();
-        }
     }
 }

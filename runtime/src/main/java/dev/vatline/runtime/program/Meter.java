@@ -5,10 +5,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,33 +25,49 @@ public final class Meter {
     static final long MAX_ALLOCATED_BYTES =
             Math.min(128L << 20, Runtime.getRuntime().maxMemory() / 8);
 
+    static final com.sun.management.ThreadMXBean THREADS =
+            (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private static final String TOO_MUCH_MEMORY = "it allocated more than " + (MAX_ALLOCATED_BYTES >> 20) + " MiB";
     private static final long MAX_NUMBER_BITS = 100_000;
-
-    /** In one JDK call, such as one that searches a list for each element of another. */
-    private static final long MAX_COMPARISONS = 500_000_000;
-
     private static final int STEPS_BETWEEN_CHECKS = 4096;
 
-    /** So that slow JDK methods reach a check of the time sooner. It is not charged. */
-    private static final int JDK_CALL_WEIGHT = 32;
+    /** Asking how much was allocated is slow, so it is put off until about a mebibyte can have been. */
+    private static final int BYTES_PER_STEP = 256;
 
-    private static final long NOT_READ = -1;
-    private static final com.sun.management.ThreadMXBean THREADS =
-            (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-    private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::new);
+    private static final int SMALL_CALL_BYTES = 4096;
+
+    private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(() -> {
+        Meter meter = new Meter();
+        Watchdog.watch(meter);
+        return meter;
+    });
 
     /** Ends a turn that passed a limit. */
     public static final class TurnAborted extends Error {
-        TurnAborted(String message) {
-            super(message, null, false, false);
+        final String reason;
+
+        TurnAborted(String reason) {
+            super("the turn was undone because " + reason, null, false, true);
+            this.reason = reason;
         }
     }
 
-    private long steps;
+    /** The watchdog's finding. It can arrive after its turn has ended. */
+    private record Verdict(long turn, String reason) {}
+
+    /** Counts starts and ends, so it is odd while a turn runs. Writing it publishes the two fields below. */
+    private volatile long turn;
+
+    private long allocatedBeforeBytes;
+    private Duration processorTime = MAX_PROCESSOR_TIME;
+    private volatile @Nullable Verdict verdict;
+
+    /** The steps so far are this, less {@link #untilCheck}. */
+    private long stepsAtCheck;
+
     private int untilCheck;
     private int depth;
-    private long allocatedBeforeBytes;
-    private long processorBeforeNanos;
     private @Nullable TurnAborted aborted;
 
     private Meter() {}
@@ -64,14 +76,48 @@ public final class Meter {
         return CURRENT.get();
     }
 
-    void start() {
-        steps = 0;
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only its own thread writes it.
+    void start(Duration maxProcessorTime) {
+        stepsAtCheck = STEPS_BETWEEN_CHECKS;
         untilCheck = STEPS_BETWEEN_CHECKS;
         depth = 0;
         aborted = null;
+        processorTime = maxProcessorTime;
         allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes();
-        // That clock costs a system call, which a short turn never makes.
-        processorBeforeNanos = NOT_READ;
+        turn = (turn + 1) | 1;
+        Watchdog.wake();
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    void end() {
+        turn = (turn + 1) & ~1;
+    }
+
+    long turn() {
+        return turn;
+    }
+
+    static boolean isRunning(long turn) {
+        return (turn & 1) != 0;
+    }
+
+    /** On the watchdog's thread: tells a turn if it has passed a limit, and returns which. */
+    @Nullable
+    String judge(long judged, long processorNanos, long threadAllocatedBytes) {
+        Verdict known = verdict;
+        if (known != null && known.turn == judged) {
+            return known.reason;
+        }
+        String reason = null;
+        if (threadAllocatedBytes - allocatedBeforeBytes > MAX_ALLOCATED_BYTES) {
+            reason = TOO_MUCH_MEMORY;
+        } else if (processorNanos > processorTime.toNanos()) {
+            reason = "it ran for more than " + processorTime.toMillis() + " ms of processor time";
+        }
+        if (reason != null) {
+            verdict = new Verdict(judged, reason);
+        }
+        return reason;
     }
 
     /** Starts a method, and returns its depth. */
@@ -91,31 +137,51 @@ public final class Meter {
     public void caught(Throwable error, int methodDepth) {
         noteThrown(error);
         depth = methodDepth;
+        throwIfAborted();
         step();
     }
 
     public void step() {
-        steps++;
         if (--untilCheck <= 0) {
             check();
         }
     }
 
-    /** Follows a call that may have been slow, but that allocates little. */
+    /** Follows a call that may have been slow, but that keeps little memory. */
     public void calledSmall() {
-        untilCheck -= JDK_CALL_WEIGHT;
-        step();
+        made(SMALL_CALL_BYTES);
     }
 
     /** Follows a call that may have allocated a lot. */
     public void called() {
         calledSmall();
-        reserveBytes(0);
+        checkBytes(0);
+    }
+
+    /** Follows a call that allocated about as much as the text that it returned. */
+    public void madeText(@Nullable Object text) {
+        int length = text instanceof CharSequence characters ? characters.length() : 0;
+        made(SMALL_CALL_BYTES + (long) length * Character.BYTES);
+    }
+
+    /** One operation on a huge number could allocate gigabytes at once, so none may be made. */
+    public void madeNumber(@Nullable Object number) {
+        if (number instanceof BigDecimal decimal) {
+            reserveNumber(Math.max(Math.abs((long) decimal.scale()), decimal.precision()));
+        } else if (number instanceof BigInteger whole) {
+            reserveNumber(whole.bitLength());
+        }
+        calledSmall();
     }
 
     /** Comes before an allocation of this many elements. */
     public void reserve(double elements, int bytesEach) {
-        reserveBytes(Math.max(0, elements) * bytesEach);
+        double bytes = Math.max(0, elements) * bytesEach;
+        if (bytes < STEPS_BETWEEN_CHECKS * BYTES_PER_STEP) {
+            made((long) bytes);
+        } else {
+            checkBytes(bytes);
+        }
     }
 
     public void reserveCopies(@Nullable Object text, int copies) {
@@ -123,53 +189,22 @@ public final class Meter {
     }
 
     public void reserveDigits(int digits) {
-        reserveNumber(Math.abs((double) digits));
+        reserveNumber(Math.abs((long) digits));
     }
 
     public void reservePower(@Nullable Object base, int exponent) {
         BigInteger whole = base instanceof BigDecimal decimal ? decimal.unscaledValue() : (BigInteger) base;
-        reserveNumber(Math.abs((double) exponent) * (whole == null ? 0 : whole.bitLength()));
-    }
-
-    /** One operation on a huge number could run for minutes, so none may be made. */
-    public void madeNumber(@Nullable Object number) {
-        if (number instanceof BigDecimal decimal) {
-            reserveNumber(Math.max(Math.abs((double) decimal.scale()), decimal.precision()));
-        } else if (number instanceof BigInteger whole) {
-            reserveNumber(whole.bitLength());
-        }
-        called();
-    }
-
-    /** A filter, because a stream with one no longer allocates for its whole size at once. */
-    public static <T> Stream<T> watch(Stream<T> stream) {
-        return stream.filter(_ -> passes());
-    }
-
-    public static IntStream watch(IntStream stream) {
-        return stream.filter(_ -> passes());
-    }
-
-    public static LongStream watch(LongStream stream) {
-        return stream.filter(_ -> passes());
-    }
-
-    public static DoubleStream watch(DoubleStream stream) {
-        return stream.filter(_ -> passes());
-    }
-
-    void reserveComparisons(double comparisons) {
-        if (comparisons > MAX_COMPARISONS) {
-            throw abort("one call could have needed more than " + MAX_COMPARISONS + " comparisons");
-        }
+        reserveNumber(Math.abs((long) exponent) * (whole == null ? 0 : whole.bitLength()));
     }
 
     /** These errors can strike in the middle of the runtime's own work, so the turn must not go on after one. */
     void noteThrown(Throwable error) {
-        if (error instanceof StackOverflowError) {
-            stop("it overflowed the stack");
+        if (error instanceof TurnAborted thrown) {
+            stop(thrown);
+        } else if (error instanceof StackOverflowError) {
+            stop(new TurnAborted("it overflowed the stack"));
         } else if (error instanceof OutOfMemoryError) {
-            stop("it asked for more memory than there is");
+            stop(new TurnAborted("it asked for more memory than there is"));
         }
     }
 
@@ -177,53 +212,65 @@ public final class Meter {
         return THREADS.getCurrentThreadAllocatedBytes() - allocatedBeforeBytes;
     }
 
+    void checkTotal(double bytes) {
+        if (bytes > MAX_ALLOCATED_BYTES) {
+            throw abort(TOO_MUCH_MEMORY);
+        }
+    }
+
     void throwIfAborted() {
+        heedWatchdog();
         if (aborted != null) {
             throw aborted;
         }
     }
 
-    private static boolean passes() {
-        current().called();
-        return true;
+    TurnAborted abort(String reason) {
+        stop(aborted == null ? new TurnAborted(reason) : aborted);
+        return Objects.requireNonNull(aborted);
+    }
+
+    /** Brings the next check nearer, and charges one step. */
+    private void made(long bytes) {
+        int nearer = (int) (bytes / BYTES_PER_STEP);
+        stepsAtCheck -= nearer;
+        untilCheck -= nearer;
+        step();
+        heedWatchdog();
+    }
+
+    private void heedWatchdog() {
+        Verdict heard = verdict;
+        if (heard != null && heard.turn == turn) {
+            throw abort(heard.reason);
+        }
     }
 
     private void check() {
         throwIfAborted();
+        long steps = stepsAtCheck - untilCheck;
+        stepsAtCheck = steps + STEPS_BETWEEN_CHECKS;
         untilCheck = STEPS_BETWEEN_CHECKS;
         if (steps > MAX_STEPS) {
             throw abort("it ran for more than " + MAX_STEPS + " calls and loop iterations");
         }
-        reserveBytes(0);
-        long nanos = THREADS.getCurrentThreadCpuTime();
-        if (processorBeforeNanos == NOT_READ) {
-            processorBeforeNanos = nanos;
-        } else if (nanos - processorBeforeNanos > MAX_PROCESSOR_TIME.toNanos()) {
-            throw abort("it ran for more than " + MAX_PROCESSOR_TIME.toMillis() + " ms of processor time");
-        }
+        checkBytes(0);
     }
 
-    private void reserveNumber(double bits) {
+    private void reserveNumber(long bits) {
         if (bits > MAX_NUMBER_BITS) {
             throw abort("it asked for a number of more than " + MAX_NUMBER_BITS + " bits or digits");
         }
     }
 
-    private void reserveBytes(double bytes) {
-        if (allocatedBytes() + bytes > MAX_ALLOCATED_BYTES) {
-            throw abort("it allocated more than " + (MAX_ALLOCATED_BYTES >> 20) + " MiB");
-        }
+    private void checkBytes(double more) {
+        checkTotal(allocatedBytes() + more);
     }
 
-    TurnAborted abort(String reason) {
-        stop(reason);
-        return Objects.requireNonNull(aborted);
-    }
-
-    private void stop(String reason) {
+    private void stop(TurnAborted error) {
         untilCheck = 0;
         if (aborted == null) {
-            aborted = new TurnAborted("the turn was undone because " + reason);
+            aborted = error;
         }
     }
 }

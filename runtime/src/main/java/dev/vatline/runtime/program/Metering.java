@@ -18,29 +18,22 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Rewrites one method to call the {@link Meter}: on entry and return, before each backward jump, in each exception
- * handler, before each array, concatenation and JDK call whose cost can be foreseen, and after each JDK call.
+ * handler, before each array, concatenation and JDK call whose cost can be foreseen, and after each JDK call. A method
+ * with none of those inside it, such as an accessor, is left alone.
  */
 final class Metering implements CodeTransform {
     private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
+    private static final ClassDesc ORIGINS = ClassDesc.of(Origins.class.getName());
+    private static final ClassDesc STREAMS = ClassDesc.of(Streams.class.getName());
 
     private static final ClassDesc RECORD_METHODS = ClassDesc.of("java.lang.runtime.ObjectMethods");
 
-    /** Unless they take text, their methods take a short, fixed time and allocate next to nothing. */
-    private static final Set<String> CHEAP =
-            AllowList.words("java/lang/", "Boolean Byte Character Double Enum Float Integer Long Math Record Short");
-
-    /** Each adds at most one element to something, so the periodic check of memory is soon enough. */
-    private static final Set<String> SMALL = AllowList.words("", """
-            add charAt compareTo contains containsKey equals getKey getOrDefault getValue hasNext hashCode isEmpty iterator
-            length merge next put remove size
-            """);
+    private static final ClassDesc CONCATENATIONS = ClassDesc.of("java.lang.invoke.StringConcatFactory");
 
     private final CodeAttribute code;
-    private final boolean isInitializer;
     private final boolean isToString;
     private final Set<Label> passed = new HashSet<>();
     private final Set<Label> handlers = new HashSet<>();
@@ -49,7 +42,6 @@ final class Metering implements CodeTransform {
 
     private Metering(CodeAttribute code, MethodModel method) {
         this.code = code;
-        this.isInitializer = method.methodName().equalsString("<clinit>");
         this.isToString = method.methodName().equalsString("toString")
                 && method.methodTypeSymbol().returnType().equals(CD_String);
     }
@@ -57,7 +49,9 @@ final class Metering implements CodeTransform {
     static byte[] rewrite(ClassModel model, ClassHierarchyResolver hierarchy) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
         return files.transformClass(MethodReferences.expand(model, files), (builder, element) -> {
-            if (element instanceof MethodModel method && method.code().orElse(null) instanceof CodeAttribute code) {
+            if (element instanceof MethodModel method
+                    && method.code().orElse(null) instanceof CodeAttribute code
+                    && !isTrivial(method, code)) {
                 Metering metering = new Metering(code, method);
                 builder.transformMethod(method, MethodTransform.transformingCode(metering));
             } else {
@@ -66,9 +60,28 @@ final class Metering implements CodeTransform {
         });
     }
 
-    /** Whether a static field is one of a compiler's arrays, for an enum or a switch. Code gets a copy of those. */
-    static boolean isCompilersArray(String field, boolean isArray) {
-        return isArray && field.startsWith("$");
+    static boolean isConcatenation(InvokeDynamicInstruction call) {
+        return call.bootstrapMethod().owner().equals(CONCATENATIONS);
+    }
+
+    private static boolean isTrivial(MethodModel method, CodeAttribute code) {
+        Set<Label> passed = new HashSet<>();
+        for (CodeElement element : code) {
+            boolean isMetered = switch (element) {
+                case LabelTarget target -> !passed.add(target.label());
+                case InvokeInstruction call -> Charge.of(call) != Charge.NONE;
+                case InvokeDynamicInstruction _,
+                        ExceptionCatch _,
+                        NewPrimitiveArrayInstruction _,
+                        NewReferenceArrayInstruction _,
+                        NewMultiArrayInstruction _ -> true;
+                default -> Jumps.targets(element).anyMatch(passed::contains);
+            };
+            if (isMetered) {
+                return false;
+            }
+        }
+        return !method.methodName().equalsString("toString");
     }
 
     @Override
@@ -93,13 +106,10 @@ final class Metering implements CodeTransform {
                     call(out.dup().aload(meterSlot).swap().iload(depthSlot), "caught", CD_Throwable, CD_int);
                 }
             }
-            case BranchInstruction branch -> jump(Stream.of(branch.target()), element, out);
-            case TableSwitchInstruction table -> jump(targets(table.defaultTarget(), table.cases()), element, out);
-            case LookupSwitchInstruction table -> jump(targets(table.defaultTarget(), table.cases()), element, out);
             case ReturnInstruction _ -> {
                 if (isToString) {
                     // The JDK may be gathering the text of many objects, each of which returns the same long string.
-                    Forecasting.forecast(out.dup(), "print");
+                    Forecasting.print(out.dup());
                 }
                 call(out.aload(meterSlot).iload(depthSlot), "leave", CD_int).with(element);
             }
@@ -108,11 +118,15 @@ final class Metering implements CodeTransform {
             case NewMultiArrayInstruction array -> newArray(array.dimensions(), Long.BYTES, element, out);
             case InvokeInstruction invocation -> invoke(invocation, out);
             case InvokeDynamicInstruction dynamic
-            when dynamic.bootstrapMethod().owner().equals(RECORD_METHODS) -> Forecasting.recordMethod(dynamic, out);
-            case InvokeDynamicInstruction dynamic
-            when dynamic.typeSymbol().returnType().equals(CD_String) -> concatenate(dynamic, out);
-            case FieldInstruction field -> access(field, out);
-            default -> out.with(element);
+            when dynamic.bootstrapMethod().owner().equals(RECORD_METHODS)
+                    && dynamic.name().equalsString("toString") -> Forecasting.printRecord(dynamic, out);
+            case InvokeDynamicInstruction dynamic when isConcatenation(dynamic) -> concatenate(dynamic, out);
+            default -> {
+                if (Jumps.targets(element).anyMatch(passed::contains)) {
+                    call(out.aload(meterSlot), "step");
+                }
+                out.with(element);
+            }
         }
     }
 
@@ -125,13 +139,6 @@ final class Metering implements CodeTransform {
         } else if (start > code.labelToBci(handler.tryStart())) {
             out.exceptionCatch(handler.tryStart(), handler.handler(), handler.handler(), handler.catchType());
         }
-    }
-
-    private void jump(Stream<Label> targets, CodeElement jump, CodeBuilder out) {
-        if (targets.anyMatch(passed::contains)) {
-            call(out.aload(meterSlot), "step");
-        }
-        out.with(jump);
     }
 
     private void newArray(int dimensions, int bytesEach, CodeElement allocation, CodeBuilder out) {
@@ -164,40 +171,43 @@ final class Metering implements CodeTransform {
     }
 
     private void invoke(InvokeInstruction invocation, CodeBuilder out) {
-        if (Replacements.replace(invocation, out)) {
-            call(out.aload(meterSlot), "called");
-            return;
-        }
-        Forecasting.takePrecautions(invocation, out);
         Growth growth = Growth.of(invocation.method());
-        if (growth != null && growth != Growth.STREAM) {
-            reserve(growth, invocation.typeSymbol().parameterList(), out);
+        List<ClassDesc> noted = Origins.areNoted(invocation) ? Precaution.operandTypes(invocation) : List.of();
+        int[] notedSlots = store(noted, out);
+        load(noted, notedSlots, out);
+        if (!Replacements.replace(invocation, out)) {
+            Forecasting.takePrecautions(invocation, out);
+            if (growth != null && growth != Growth.STREAM) {
+                reserve(growth, invocation.typeSymbol().parameterList(), out);
+            }
+            out.with(invocation);
         }
-        out.with(invocation);
-        String owner = invocation.owner().asInternalName();
-        if (returnsNumber(invocation)) {
-            call(out.dup().aload(meterSlot).swap(), "madeNumber", CD_Object);
-        } else if (growth == Growth.STREAM) {
+        if (Origins.areNoted(invocation)) {
+            noteOrigins(noted, notedSlots, out);
+        }
+        if (growth == Growth.STREAM) {
             ClassDesc stream = invocation.typeSymbol().returnType();
-            out.invokestatic(METER, "watch", MethodTypeDesc.of(stream, stream));
-        } else if ((AllowList.isReserved(owner) && !isCheap(invocation)) || owner.startsWith("[")) {
-            boolean isSmall = owner.startsWith("java/")
-                    && SMALL.contains(invocation.name().stringValue());
-            call(out.aload(meterSlot), isSmall ? "calledSmall" : "called");
+            out.invokestatic(STREAMS, "watch", MethodTypeDesc.of(stream, stream));
+        }
+        switch (Charge.of(invocation)) {
+            case NONE, OWN -> {}
+            case SMALL -> call(out.aload(meterSlot), "calledSmall");
+            case TEXT -> call(out.dup().aload(meterSlot).swap(), "madeText", CD_Object);
+            case NUMBER -> call(out.dup().aload(meterSlot).swap(), "madeNumber", CD_Object);
+            case UNKNOWN -> call(out.aload(meterSlot), "called");
         }
     }
 
-    private static boolean isCheap(InvokeInstruction invocation) {
-        return CHEAP.contains(invocation.owner().asInternalName())
-                && !invocation.typeSymbol().parameterList().contains(CD_String);
-    }
-
-    /** Compilers leave a new object on the stack after its constructor. Code that does not will fail to load. */
-    private static boolean returnsNumber(InvokeInstruction invocation) {
-        ClassDesc result = invocation.name().equalsString("<init>")
-                ? invocation.owner().asSymbol()
-                : invocation.typeSymbol().returnType();
-        return result.descriptorString().startsWith("Ljava/math/Big");
+    private static void noteOrigins(List<ClassDesc> types, int[] slots, CodeBuilder out) {
+        MethodTypeDesc note = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
+        if (types.stream().allMatch(ClassDesc::isPrimitive)) {
+            out.dup().aconst_null().invokestatic(ORIGINS, "note", note);
+        }
+        for (int i = 0; i < slots.length; i++) {
+            if (!types.get(i).isPrimitive()) {
+                out.dup().aload(slots[i]).invokestatic(ORIGINS, "note", note);
+            }
+        }
     }
 
     private void reserve(Growth growth, List<ClassDesc> parameters, CodeBuilder out) {
@@ -225,31 +235,8 @@ final class Metering implements CodeTransform {
         load(parameters, slots, out);
     }
 
-    private void access(FieldInstruction field, CodeBuilder out) {
-        out.with(field);
-        ClassDesc type = field.typeSymbol();
-        boolean ownInitializer = isInitializer
-                && field.owner()
-                        .asInternalName()
-                        .equals(code.parent()
-                                .orElseThrow()
-                                .parent()
-                                .orElseThrow()
-                                .thisClass()
-                                .asInternalName());
-        if (field.opcode() == Opcode.GETSTATIC
-                && !ownInitializer
-                && isCompilersArray(field.name().stringValue(), type.isArray())) {
-            out.invokevirtual(type, "clone", MethodTypeDesc.of(CD_Object)).checkcast(type);
-        }
-    }
-
     private static CodeBuilder call(CodeBuilder out, String method, ClassDesc... parameters) {
         return out.invokevirtual(METER, method, MethodTypeDesc.of(CD_void, parameters));
-    }
-
-    private static Stream<Label> targets(Label otherwise, List<SwitchCase> cases) {
-        return Stream.concat(Stream.of(otherwise), cases.stream().map(SwitchCase::target));
     }
 
     private static int bytesOf(TypeKind kind) {

@@ -5,13 +5,14 @@ import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.constant.*;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns each reference to a JDK method, such as {@code text::append}, into the lambda that means the same. The JDK
  * could otherwise call it any number of times without running any code that {@link Metering} has seen.
  */
 final class MethodReferences implements ClassTransform {
-    private static final ClassDesc FACTORY = ClassDesc.of("java.lang.invoke.LambdaMetafactory");
+    static final ClassDesc FACTORY = ClassDesc.of("java.lang.invoke.LambdaMetafactory");
 
     /** Among the factory's arguments. */
     private static final int TARGET_INDEX = 1;
@@ -27,6 +28,15 @@ final class MethodReferences implements ClassTransform {
 
     static ClassModel expand(ClassModel model, ClassFile files) {
         return files.parse(files.transformClass(model, new MethodReferences(model)));
+    }
+
+    /** The JDK's method that an instruction makes a reference to, if it does. */
+    static @Nullable DirectMethodHandleDesc targetInJdk(InvokeDynamicInstruction site) {
+        return site.bootstrapMethod().owner().equals(FACTORY)
+                        && site.bootstrapArgs().get(TARGET_INDEX) instanceof DirectMethodHandleDesc target
+                        && target.owner().packageName().startsWith("java.")
+                ? target
+                : null;
     }
 
     @Override
@@ -45,10 +55,8 @@ final class MethodReferences implements ClassTransform {
     }
 
     private void redirect(CodeBuilder out, CodeElement element) {
-        if (!(element instanceof InvokeDynamicInstruction site
-                && site.bootstrapMethod().owner().equals(FACTORY)
-                && site.bootstrapArgs().get(TARGET_INDEX) instanceof DirectMethodHandleDesc target
-                && target.owner().packageName().startsWith("java."))) {
+        DirectMethodHandleDesc target = element instanceof InvokeDynamicInstruction made ? targetInJdk(made) : null;
+        if (target == null || !(element instanceof InvokeDynamicInstruction site)) {
             out.with(element);
             return;
         }

@@ -1,7 +1,6 @@
 package dev.vatline.runtime.program;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_float;
 import static java.lang.constant.ConstantDescs.CD_int;
 
@@ -10,6 +9,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
  */
 record Precaution(String forecast, List<Integer> operands) {
     private static final ClassDesc CHARACTERS = ClassDesc.of(CharSequence.class.getName());
+
+    private static final Set<String> GENERAL_TYPES =
+            AllowList.words("java/", "io/Serializable lang/Cloneable lang/Iterable lang/Object");
 
     static List<ClassDesc> operandTypes(InvokeInstruction call) {
         List<ClassDesc> types = new ArrayList<>(call.typeSymbol().parameterList());
@@ -36,7 +39,7 @@ record Precaution(String forecast, List<Integer> operands) {
         }
         String name = call.name().stringValue();
         int last = types.size() - 1;
-        String simpleOwner = owner.substring(owner.lastIndexOf('/') + 1);
+        String simpleOwner = owner.substring(owner.lastIndexOf('/') + 1).replace("StringBuffer", "StringBuilder");
         return switch (simpleOwner + "." + name) {
             case "String.format", "String.formatted" -> one("format", last - 1, last);
             case "String.valueOf",
@@ -53,80 +56,27 @@ record Precaution(String forecast, List<Integer> operands) {
                     "String.lastIndexOf",
                     "StringBuilder.indexOf",
                     "StringBuilder.lastIndexOf" -> types.get(1).isPrimitive() ? List.of() : one("search", 0, 1);
-            case "BigInteger.<init>", "BigDecimal.<init>" ->
-                types.equals(List.of(CD_int, CD_int, ClassDesc.of("java.util.Random")))
-                        ? one("findPrime", 0)
-                        : types.getFirst().isPrimitive() ? List.of() : one("parse", 0);
-            case "BigInteger.modPow" -> each("modular", IntStream.of(1, 2));
-            case "BigInteger.isProbablePrime" -> one("modular", 0);
-            case "BigInteger.probablePrime", "BigInteger.nextProbablePrime" -> one("findPrime", 0);
+            case "Matcher.appendReplacement" -> one("expand", 0, 2);
+            case "BitSet.<init>", "BitSet.set", "BitSet.flip" ->
+                each(
+                        "bit",
+                        IntStream.rangeClosed(0, last)
+                                .filter(index -> types.get(index).equals(CD_int)));
             case "HexFormat.formatHex" ->
                 types.get(last).isArray() ? one("hex", 0, last) : one("hex", 0, last - 1, last);
             case "Arrays.toString", "Arrays.deepToString" -> one("printArray", 0);
             case "Arrays.copyOfRange" -> one("copyRange", 1, 2);
-            case "String.toLowerCase" -> one("lowerCase", 0);
-            case "HashMap.<init>", "LinkedHashMap.<init>" ->
+            case "HashMap.<init>", "HashSet.<init>", "LinkedHashMap.<init>", "LinkedHashSet.<init>" ->
                 types.contains(CD_float) ? one("loadFactor", 1) : List.of();
-            case "HashSet.<init>", "LinkedHashSet.<init>" ->
-                types.contains(CD_float)
-                        ? one("loadFactor", 1)
-                        : types.contains(CD_int) ? List.of() : one("compare", 0);
-            case "Set.copyOf", "Predicate.isEqual" -> one("compare", 0);
-            case "Collections.replaceAll" -> one("compare", 1);
-            // These hash their keys, and print one that is repeated.
+            // These print a key that is repeated.
             case "Set.of", "Map.ofEntries" -> each("print", IntStream.rangeClosed(0, last));
             case "Map.of" -> each("print", IntStream.rangeClosed(0, last).filter(index -> index % 2 == 0));
-            default -> inAnyClass(owner, name, types);
+            default -> name.equals("toString") && canHoldOthers(owner) ? one("print", 0) : List.of();
         };
     }
 
-    private static List<Precaution> inAnyClass(String owner, String name, List<ClassDesc> types) {
-        ClassDesc first = types.getFirst();
-        boolean isGeneral = owner.startsWith("java/util/") || first.equals(CD_Object) || first.equals(CHARACTERS);
-        if (first.isPrimitive() || (!isGeneral && !owner.equals("java/lang/Iterable"))) {
-            return List.of();
-        }
-        return switch (name) {
-            case "toString" -> one("print", 0);
-            case "hashCode", "deepHashCode", "hash" -> one("compare", 0);
-            default ->
-                types.size() < 2 || types.get(1).isPrimitive() || types.get(1).equals(CD_String)
-                        ? List.of()
-                        : withArgument(name);
-        };
-    }
-
-    private static List<Precaution> withArgument(String name) {
-        return switch (name) {
-            case "compute",
-                    "computeIfAbsent",
-                    "computeIfPresent",
-                    "contains",
-                    "containsKey",
-                    "containsValue",
-                    "deepEquals",
-                    "equals",
-                    "frequency",
-                    "get",
-                    "getOrDefault",
-                    "indexOf",
-                    "lastIndexOf",
-                    "merge",
-                    "mismatch",
-                    "put",
-                    "putFirst",
-                    "putIfAbsent",
-                    "putLast",
-                    "remove",
-                    "removeFirstOccurrence",
-                    "removeLastOccurrence",
-                    "replace" -> one("compare", 1);
-            case "add", "addAll", "addFirst", "addLast" -> one("add", 0, 1);
-            case "containsAll", "indexOfSubList", "lastIndexOfSubList" -> one("search", 0, 1);
-            case "retainAll" -> one("search", 1, 0);
-            case "removeAll", "disjoint" -> one(name, 0, 1);
-            default -> List.of();
-        };
+    private static boolean canHoldOthers(String type) {
+        return type.startsWith("java/util/") || GENERAL_TYPES.contains(type);
     }
 
     private static List<Precaution> one(String forecast, Integer... operands) {

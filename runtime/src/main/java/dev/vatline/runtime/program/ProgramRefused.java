@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 
 /** A jar that cannot be deployed, and why. */
 public final class ProgramRefused extends Refusal {
-    private static final int PROBLEMS_SHOWN = 15;
+    static final int PROBLEMS_SHOWN = 15;
 
     public ProgramRefused(String message) {
         super(message);
@@ -14,8 +14,7 @@ public final class ProgramRefused extends Refusal {
 
     static void throwIfAny(Collection<String> problems) {
         if (!problems.isEmpty()) {
-            String more =
-                    problems.size() > PROBLEMS_SHOWN ? "\nand " + (problems.size() - PROBLEMS_SHOWN) + " more" : "";
+            String more = problems.size() > PROBLEMS_SHOWN ? "\nand more" : "";
             throw new ProgramRefused(
                     problems.stream().limit(PROBLEMS_SHOWN).collect(Collectors.joining("\n", "", more)));
         }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 final class Replacements {
     private static final Set<String> REPLACED_CLASSES = AllowList.words("java/", """
-            lang/String util/regex/Matcher util/regex/Pattern util/stream/Collectors util/stream/Stream
+            lang/String util/regex/Matcher util/stream/Collectors util/stream/StreamSupport
             """);
 
     /** By name and descriptor. */

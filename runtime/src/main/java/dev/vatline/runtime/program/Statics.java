@@ -1,139 +1,118 @@
 package dev.vatline.runtime.program;
 
-import java.lang.reflect.Array;
+import dev.vatline.runtime.program.Constancy.Changeable;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.math.MathContext;
-import java.nio.charset.Charset;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Currency;
-import java.util.HexFormat;
-import java.util.IdentityHashMap;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a program's static fields hold only what can never change. It looks at the values after the initializers
- * have run, since a declared type such as {@code List} does not say.
+ * Checks that nothing in a program's static fields can change once its initializers have run. A field holds either a
+ * constant, or an array or collection that the program's code {@linkplain Reading only reads}.
  */
 final class Statics {
-    private static final Set<Class<?>> IMMUTABLE = Set.of(
-            String.class,
-            Boolean.class,
-            Character.class,
-            Byte.class,
-            Short.class,
-            Integer.class,
-            Long.class,
-            Float.class,
-            Double.class,
-            BigDecimal.class,
-            BigInteger.class,
-            MathContext.class,
-            UUID.class,
-            Locale.class,
-            Currency.class,
-            Pattern.class,
-            HexFormat.class,
-            Class.class,
-            Object.class,
-            Base64.Encoder.class,
-            Base64.Decoder.class,
-            java.time.format.DateTimeFormatter.class);
+    /** A field whose every use has been followed. */
+    private record Followed(Field field, int levels) {}
 
-    private final ClassLoader loader;
+    private final ProgramLoader loader;
+    private final Places places;
+    private final Constancy constancy;
+    private final Deque<Object> ownObjects = new ArrayDeque<>();
+    private final Set<Followed> followed = new HashSet<>();
 
-    private Statics(ClassLoader loader) {
+    Statics(ProgramLoader loader, Places places, Origins origins) {
         this.loader = loader;
+        this.places = places;
+        boolean canReadsReorder = places.sites()
+                .anyMatch(site -> site.element() instanceof InvokeInstruction call
+                        && call.owner().name().equalsString("java/util/LinkedHashMap")
+                        && call.type().equalsString("(IFZ)V"));
+        constancy = new Constancy(loader, origins, canReadsReorder, ownObjects::add);
     }
 
-    static void check(Collection<Class<?>> classes, ClassLoader loader, Inspector places) {
+    void check(Collection<Class<?>> classes) {
         List<String> problems = new ArrayList<>();
         for (Class<?> type : classes) {
             for (Field field : type.getDeclaredFields()) {
-                if (!Modifier.isStatic(field.getModifiers())) {
-                    continue;
-                }
-                Object value = read(field, null);
-                if (Metering.isCompilersArray(field.getName(), field.getType().isArray())) {
-                    value = value instanceof Object[] items ? Stream.of(items).toList() : null;
-                }
-                String mutable = new Statics(loader).findMutable(value);
-                if (mutable != null) {
-                    problems.add(
-                            places.placeOfStatic(type.getName().replace('.', '/'), field.getName()) + " holds "
-                                    + mutable
-                                    + ", which could change: vats cannot share mutable state. Use a record, List.of, Set.of or Map.of");
+                try {
+                    if (Modifier.isStatic(field.getModifiers())) {
+                        checkField(field, null);
+                        while (!ownObjects.isEmpty()) {
+                            checkObject(ownObjects.remove());
+                        }
+                    }
+                } catch (Changeable what) {
+                    ownObjects.clear();
+                    problems.add(places.ofMember(Places.nameOf(type), field.getName()) + ": the static field "
+                            + field.getName() + " holds " + what.getMessage()
+                            + ": vats cannot share mutable state. Make it a constant, with List.copyOf, Map.copyOf or a"
+                            + " record, or make it in the method that uses it");
                 }
             }
         }
         ProgramRefused.throwIfAny(problems);
     }
 
-    /** Names something changeable that a value leads to, or returns null. */
-    private @Nullable String findMutable(@Nullable Object root) {
-        Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-        List<@Nullable Object> pending = new ArrayList<>();
-        pending.add(root);
-        while (!pending.isEmpty()) {
-            Object value = pending.removeLast();
-            if (value != null && seen.add(value) && !addParts(value, pending)) {
-                return "a " + value.getClass().getTypeName();
-            }
-        }
-        return null;
-    }
-
-    /** Returns false if the value itself could change. */
-    private boolean addParts(Object value, List<@Nullable Object> pending) {
-        Class<?> type = value.getClass();
-        if (type.isArray()) {
-            return Array.getLength(value) == 0;
-        } else if (loader.equals(type.getClassLoader())) {
-            return addFields(value, pending);
-        } else if (value instanceof Optional<?> optional) {
-            pending.add(optional.orElse(null));
-            return true;
-        } else if (type.getName().startsWith("java.util.ImmutableCollections$")) {
-            if (value instanceof Map<?, ?> map) {
-                pending.addAll(map.keySet());
-                pending.addAll(map.values());
-            } else if (value instanceof Collection<?> items) {
-                pending.addAll(items);
-            }
-            return value instanceof Map || value instanceof Collection;
-        }
-        return IMMUTABLE.contains(type)
-                || value instanceof Enum
-                || value instanceof Charset
-                || (type.getPackageName().equals("java.time") && !(value instanceof Throwable) && !type.isHidden());
-    }
-
-    private boolean addFields(Object value, List<@Nullable Object> pending) {
+    private void checkObject(Object value) throws Changeable {
         Class<?> level = value.getClass();
-        for (; loader.equals(level.getClassLoader()); level = level.getSuperclass()) {
+        for (; loader.owns(level); level = level.getSuperclass()) {
             for (Field field : level.getDeclaredFields()) {
                 if (!Modifier.isStatic(field.getModifiers())) {
-                    if (!Modifier.isFinal(field.getModifiers())) {
-                        return false;
-                    }
-                    pending.add(read(field, value));
+                    checkAssignments(field, value);
+                    checkField(field, value);
                 }
             }
         }
-        return level == Object.class || level == Record.class || level == Enum.class;
+        if (level != Object.class && level != Record.class && level != Enum.class) {
+            throw new Changeable(value);
+        }
+    }
+
+    /** An enum's constructors run only while it is initialized, so what they alone set is as good as final. */
+    private void checkAssignments(Field field, Object owner) throws Changeable {
+        if (Modifier.isFinal(field.getModifiers())) {
+            return;
+        }
+        String what = Constancy.show(owner) + ", whose field " + field.getName();
+        if (!(owner instanceof Enum)) {
+            throw new Changeable(what + " is not final");
+        }
+        for (Site site : accesses(field)) {
+            boolean isInConstructor = site.isIn("<init>")
+                    && site.type().thisClass().name().equalsString(Places.nameOf(field.getDeclaringClass()));
+            if (Places.isWrite(site) && !isInConstructor && !site.isIn("<clinit>")) {
+                throw new Changeable(what + " is set by " + site);
+            }
+        }
+    }
+
+    private void checkField(Field field, @Nullable Object owner) throws Changeable {
+        Object value = read(field, owner);
+        int levels = constancy.openLevels(value);
+        if (value == null || levels == 0 || !followed.add(new Followed(field, levels))) {
+            return;
+        }
+        // The JDK writes the code that reads the fields of records and lambdas, so it cannot be followed.
+        if (owner instanceof Record || field.getDeclaringClass().isHidden()) {
+            throw new Changeable(value);
+        }
+        for (Site site : accesses(field)) {
+            Site risk = Places.isWrite(site) || site.isIn("<clinit>") ? null : Reading.firstRisk(site, levels);
+            if (risk != null) {
+                throw new Changeable(Constancy.show(value) + ", which " + risk + " could change or pass on");
+            }
+        }
+    }
+
+    private List<Site> accesses(Field field) {
+        return places.accesses(Places.nameOf(field.getDeclaringClass()), field.getName());
     }
 
     private static @Nullable Object read(Field field, @Nullable Object owner) {

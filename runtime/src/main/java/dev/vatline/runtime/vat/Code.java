@@ -29,6 +29,9 @@ public interface Code {
     /** Throws if the turn has used more than it may, even if the program caught that error. */
     default void checkBudget() {}
 
+    /** Follows the last of a turn's code, on the same thread. */
+    default void endBudget() {}
+
     /** Tells the budget of an error that ended the program's method, in case it means that something ran out. */
     default void noteThrown(Throwable error) {}
 

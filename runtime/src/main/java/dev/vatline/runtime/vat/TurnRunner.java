@@ -109,6 +109,7 @@ public final class TurnRunner {
                     ? Turn.failed(failure)
                     : new Turn(List.of(new Act.Resolve(resolver, failure.asRan())), Outcome.Data.NOTHING);
         } finally {
+            code.endBudget();
             CurrentTurn.set(null);
         }
     }
@@ -204,7 +205,9 @@ public final class TurnRunner {
         } catch (Throwable worse) {
             boolean trusted = worse.getClass().getClassLoader() == null
                     || Objects.equals(worse.getClass().getClassLoader(), TurnRunner.class.getClassLoader());
-            failure = Outcomes.threw(trusted ? worse : new Refusal("its exception could not be read"), scope.origin());
+            failure = trusted
+                    ? Outcomes.threw(worse, scope.origin() + line(worse))
+                    : Outcomes.threw(new Refusal("its exception could not be read"), scope.origin());
         }
         return progress == Progress.STARTED ? failure : failure.asNotRun();
     }

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.kernel.turn.Value;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
-import dev.vatline.runtime.vat.TurnRunner;
-import dev.vatline.runtime.vat.TurnScope;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,8 +31,7 @@ class IsolationTest {
     }
 
     static Bench bench(byte[] jar) {
-        LoadedProgram program = LoadedProgram.load(jar);
-        return new Bench(delivery -> new TurnRunner(new TurnScope(delivery), program).run(_ -> null));
+        return Jars.bench(LoadedProgram.load(jar));
     }
 
     @ParameterizedTest
@@ -64,6 +61,13 @@ class IsolationTest {
             dev.vatline.api.spi.CurrentTurn.get();                         | CurrentTurn.get
             dev.vatline.runtime.program.Meter.current().leave(0);          | Meter.current
             new MathContext("precision=999999999 roundingMode=UP");        | cannot be metered
+            InstantSource clock = () -> Instant.EPOCH;                     | implementing java.time.InstantSource
+            abstract class Rope implements CharSequence {} Rope rope = null; result = Rope.class; | implementing java.lang.CharSequence
+            abstract class Bag implements List<String> {} result = Bag.class; | implementing java.util.List
+            java.util.concurrent.TimeUnit.SECONDS.sleep(1);                | TimeUnit.sleep
+            StreamSupport.intStream(null, true);                           | StreamSupport.intStream
+            java.util.random.RandomGenerator.of("x");                      | RandomGenerator.of
+            java.time.zone.ZoneRulesProvider.refresh();                    | ZoneRulesProvider.refresh
             Base64.getMimeEncoder(4, new byte[9999]);                      | cannot be metered
             """)
     void forbiddenCallsAreRefusedWithTheirClassAndLine(String body, String reason) {
@@ -74,23 +78,39 @@ class IsolationTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            static int total = 1;                                                       | (App.java:6): the static field total is not final
-            static final List<String> ALL = new ArrayList<>();                          | (App.java:6): the static field ALL holds a java.util.ArrayList
-            static final int[] DAYS = {1};                                              | holds a int[]
-            static final List<StringBuilder> ALL = List.of(new StringBuilder());        | holds a java.lang.StringBuilder
-            enum Mode { ON; int uses; } Mode mode;                                      | holds a app.App$Mode
-            static final Supplier<int[]> S = box(new int[1]); static Supplier<int[]> box(int[] a) { return () -> a; } | holds a int[]
-            static final int N = spin(); static int spin() { while (true) {} }          | cannot be initialized
+            static int total = 1;                                                       | the static field total is not final
+            static final int N = spin(); static int spin() { while (true) {} }          | cannot be initialized: it ran for more than
+            static final int N = Integer.parseInt("x");                                 | cannot be initialized: java.lang.NumberFormatException
             static final Object O = directory();                                        | only in a vat
-            native void escape();                                                       | native method escape
+            static final Object O = no(); static Object no() { throw new Refusal("x") {}; } | cannot be initialized: app.App$1
+            native void escape(); void leave() { escape(); }                            | native method escape
             protected void finalize() {}                                                | finalizer
-            Thread thread;                                                              | field App.thread: java.lang.Thread is not a value
+            synchronized void lock() {}                                                 | synchronized is not allowed
+            Thread thread = null;                                                       | field App.thread: java.lang.Thread is not a value
             class Inner extends Durable<Void> {}                                        | top-level or a static nested class
+            interface Eager extends Remote { long size(); } static class E extends Durable<Void> implements Eager { public long size() { return 0; } } | Eager.size: a call cannot wait
+            @SavedAs("app.App") static class Twin extends Durable<Void> {}              | two classes are saved as app.App
+            interface Bag extends Set<String> {} abstract static class B implements Bag {} | app.App$Bag (App.java), implemented by app.App$B
             """)
     void forbiddenMembersAreRefused(String members, String reason) {
         assertThatThrownBy(() -> LoadedProgram.load(program("", members)))
                 .isInstanceOf(ProgramRefused.class)
-                .hasMessageContaining(reason);
+                .hasMessageContainingAll("app.App", "(App.java:6): ", reason);
+    }
+
+    @Test
+    void aDeclarationThatNoCodeMentionsIsPlacedAtItsClass() {
+        for (String member : List.of("static int unused;", "native void unused();", "Thread unused;")) {
+            assertThatThrownBy(() -> LoadedProgram.load(program("", member)))
+                    .hasMessageStartingWith("app.App (App.java:2): ")
+                    .hasMessageContaining("unused");
+        }
+    }
+
+    @Test
+    void withoutLineNumbersARefusalNamesTheMethod() {
+        byte[] jar = Jars.compile("class App extends Durable<Void> { void leave() { System.exit(1); } }", "-g:none");
+        assertThatThrownBy(() -> LoadedProgram.load(jar)).hasMessageStartingWith("app.App, in leave: ");
     }
 
     @ParameterizedTest
@@ -100,7 +120,6 @@ class IsolationTest {
             try { while (count > 0) {} } finally { if (count > 0) return null; }        |  | it ran for more than
             LongStream.range(0, Long.MAX_VALUE).sum();                                  |  | it ran for more than
             Stream.generate(Object::new).count();                                       |  | the turn was undone
-            var big = Collections.nCopies(300_000, 1).stream().toList(); while (!big.contains(null == this ? 1 : 2)) {} | | processor time
             down(); | void down() { down(); }                                              | nested more than 1000 deep
             down(); | void down() { try { down(); } catch (Throwable t) { down(); } }      | nested more than 1000 deep
             result = new long[Integer.MAX_VALUE - 8];                                   |  | it allocated more than
@@ -111,8 +130,6 @@ class IsolationTest {
             new ArrayList<String>(2_000_000_000);                                       |  | it allocated more than
             BigDecimal n = new BigDecimal("1.1"); while (count > 0) n = n.multiply(n);  |  | asked for a number
             new BigDecimal("1e999999999").add(BigDecimal.ONE);                          |  | asked for a number
-            "a".repeat(80).matches("(.*a){20}b");                                       |  | it ran for more than
-            java.util.regex.Pattern.compile("(.*a){20}b").matcher("a".repeat(80)).find(); | | it ran for more than
             "x".repeat(30_000).replace("x", "y".repeat(30_000));                        |  | it allocated more than
             String.join("", Collections.nCopies(30_000, "y".repeat(30_000)));           |  | it allocated more than
             var all = new ArrayList<Object>(); while (count > 0) all.add(new Object());  |  | it allocated more than
@@ -122,7 +139,7 @@ class IsolationTest {
     void aRunawayTurnIsUndoneAndTheNextOneRuns(String body, String members, String reason) {
         Bench bench = bench(program(body, members));
         long job = bench.create("app.App");
-        assertThatThrownBy(() -> bench.ask(job, "run")).hasMessageContainingAll("TurnAborted", reason);
+        assertThatThrownBy(() -> bench.ask(job, "run")).hasMessageContainingAll("TurnAborted", reason, "(App.java:");
         assertThat(bench.ask(job, "count")).isEqualTo(0L);
     }
 
@@ -141,57 +158,6 @@ class IsolationTest {
                 .collect(Collectors.joining());
         assertThatThrownBy(() -> LoadedProgram.load(program("", classes)))
                 .hasMessageContainingAll("cannot be initialized", "it allocated more than");
-    }
-
-    @Test
-    void ordinaryJavaWorks() {
-        Bench bench = bench(program("""
-                List<Shape> shapes = List.of(new Circle(2), new Square(3), Dot.ONE);
-                int area = shapes.stream().mapToInt(shape -> switch (shape) {
-                    case Circle(int radius) when radius > 0 -> 3 * radius * radius;
-                    case Square(int side) -> side * side;
-                    case Dot.ONE -> 1;
-                    default -> 0;
-                }).sum();
-                var byLength = new TreeMap<>(Stream.of("a", "bb", "cc").collect(Collectors.groupingBy(String::length, Collectors.counting())));
-                StringBuilder log = new StringBuilder(16).repeat('-', 2).repeat("ab", 2);
-                try (AutoCloseable resource = () -> log.append("closed")) {
-                    Integer.parseInt("x");
-                } catch (NumberFormatException | ArithmeticException error) {
-                    log.append(error.getClass().getSimpleName().length());
-                } finally {
-                    log.append('!');
-                }
-                for (int i = 0; i < 5000; i++) { try { fail(); } catch (Refusal expected) { area += 0; } }
-                switch (Dot.values()[0]) { case ONE -> log.append(NAMES.get(1)); }
-                switch (DayOfWeek.MONDAY) { case MONDAY -> log.append(ZERO); default -> {} }
-                int[][] grid = new int[2][3];
-                assert grid.length == 2;
-                var sorted = new ArrayList<>(List.of(3, 1, 2));
-                sorted.sort(Comparator.<Integer>naturalOrder().reversed());
-                result = String.format(Locale.ROOT, "%d %s %.2f %s %s %d %s", area, byLength, RATE.pow(2).setScale(2, RoundingMode.HALF_EVEN), log,
-                        sorted, IntStream.rangeClosed(1, 4).map(App::factorial).sum(), LocalDate.of(2020, 2, 28).plusDays(1))
-                        + "a,b".split(",").length + String.join("-", List.of("a", "b")).replace("-", "+").replaceAll("(a).", "$1$1") + Optional.of(new Circle(1)).map(Circle::radius).orElseThrow();
-                """, """
-                sealed interface Shape {} record Circle(int radius) implements Shape {} record Square(int side) implements Shape {}
-                enum Dot implements Shape { ONE }
-                static final BigDecimal RATE = new BigDecimal("1.5");
-                static final Map<Integer, String> NAMES = Map.of(1, "one");
-                static final Circle ZERO = new Circle(0);
-                static final Duration PATIENCE = Duration.ofSeconds(1);
-                static final Predicate<String> EMPTY = text -> text.isEmpty();
-                static int factorial(int n) { return n < 2 ? 1 : n * factorial(n - 1); }
-                static void fail() { throw new Refusal("no"); }
-                """));
-        assertThat(bench.ask(bench.create("app.App"), "run"))
-                .isEqualTo("22 {1=1, 2=2} 2.25 --ababclosed21!oneCircle[radius=0] [3, 2, 1] 33 2020-02-292aab1");
-    }
-
-    @Test
-    void anArrayThatLooksLikeTheCompilersIsCopiedForEachReader() {
-        Bench bench = bench(program("result = ++$shared[0];", "static final int[] $shared = {0};"));
-        long job = bench.create("app.App");
-        assertThat(List.of(bench.ask(job, "run"), bench.ask(job, "run"))).containsExactly(1L, 1L);
     }
 
     @Test

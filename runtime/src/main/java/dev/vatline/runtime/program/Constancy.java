@@ -1,0 +1,192 @@
+package dev.vatline.runtime.program;
+
+import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Judges whether one of the JDK's values can change. A declared type such as {@code List} does not say. */
+final class Constancy {
+    private static final int MAX_NESTING = 32;
+
+    private static final Set<String> IMMUTABLE = AllowList.words("java.", """
+            lang.Boolean lang.Byte lang.Character lang.Class lang.Double lang.Float lang.Integer lang.Long lang.Object
+            lang.Short lang.String lang.String$CaseInsensitiveComparator math.BigDecimal math.BigInteger
+            math.MathContext nio.ByteOrder time.chrono.IsoChronology time.format.DateTimeFormatter
+            time.format.DecimalStyle time.temporal.ValueRange time.temporal.WeekFields
+            time.temporal.WeekFields$ComputedDayOfField time.zone.ZoneRules util.Base64$Decoder util.Base64$Encoder
+            util.Currency util.HexFormat util.Locale util.OptionalDouble util.OptionalInt util.OptionalLong util.UUID
+            util.regex.Pattern
+            """);
+
+    private static final Set<String> FIXED_CONTAINERS = AllowList.words("java.util.", """
+            AbstractMap$SimpleImmutableEntry Collections$CopiesList Collections$EmptyList Collections$EmptyMap
+            Collections$EmptySet Collections$SingletonList Collections$SingletonMap Collections$SingletonSet
+            KeyValueHolder Optional
+            """);
+
+    /** Reading these changes nothing, so any number of threads can do it. */
+    private static final Set<String> OPEN_CONTAINERS = AllowList.words("java.util.", """
+            ArrayList Arrays$ArrayList EnumMap HashMap HashSet LinkedHashMap LinkedHashSet LinkedList TreeMap TreeSet
+            """);
+
+    /** Names something that could change however it is used. */
+    static final class Changeable extends Exception {
+        Changeable(String what) {
+            super(what, null, false, false);
+        }
+
+        Changeable(Object value) {
+            this(show(value));
+        }
+    }
+
+    private final ProgramLoader loader;
+    private final Origins origins;
+    private final boolean canReadsReorder;
+    private final Consumer<Object> ownObjects;
+    private final IdentityHashMap<Object, Integer> known = new IdentityHashMap<>();
+
+    /**
+     * @param canReadsReorder whether the program can make a map that is kept in the order of access
+     * @param ownObjects is given each object of the program's own classes that is met, to judge
+     */
+    Constancy(ProgramLoader loader, Origins origins, boolean canReadsReorder, Consumer<Object> ownObjects) {
+        this.loader = loader;
+        this.origins = origins;
+        this.canReadsReorder = canReadsReorder;
+        this.ownObjects = ownObjects;
+    }
+
+    static String show(Object value) {
+        Class<?> type = value instanceof EnumSet ? EnumSet.class : value.getClass();
+        return (type.isArray() ? "an array, " : "a ") + type.getTypeName();
+    }
+
+    /**
+     * Through how many levels of arrays and collections a change could be made: zero for a constant, one for an array of
+     * constants, and two for a list of such arrays.
+     */
+    int openLevels(@Nullable Object value) throws Changeable {
+        return openLevels(value, 0);
+    }
+
+    private int openLevels(@Nullable Object value, int nesting) throws Changeable {
+        if (value == null || isImmutable(value)) {
+            return 0;
+        } else if (nesting > MAX_NESTING) {
+            throw new Changeable("values nested more than " + MAX_NESTING + " deep");
+        }
+        Integer levels = known.get(value);
+        if (levels == null) {
+            levels = measure(value, nesting + 1);
+            known.put(value, levels);
+        }
+        return levels;
+    }
+
+    private int measure(Object value, int nesting) throws Changeable {
+        List<@Nullable Object> operands = origins.of(value);
+        if (!value.getClass().isArray() && loader.owns(value.getClass())) {
+            ownObjects.accept(value);
+            return 0;
+        } else if (isOpen(value)) {
+            return 1 + levelsOfContents(value, nesting);
+        } else if (isFixed(value)) {
+            return around(levelsOfContents(value, nesting));
+        } else if (operands == null) {
+            throw new Changeable(value);
+        } else if (value instanceof Collection || value instanceof Map) {
+            // What is behind a view can change only if it is also reached another way, and then that way is judged.
+            Object behind = operands.getFirst();
+            return behind != null && isOpen(behind)
+                    ? around(levelsOfContents(behind, nesting))
+                    : openLevels(behind, nesting);
+        }
+        // Reversing a comparator twice gives it back, so it can be among its own origins.
+        known.put(value, 0);
+        requireConstant(operands, nesting);
+        return 0;
+    }
+
+    private int levelsOfContents(Object container, int nesting) throws Changeable {
+        List<@Nullable Object> keys = new ArrayList<>();
+        Collection<?> contents = switch (container) {
+            case Object[] items -> Arrays.asList(items);
+            case Collection<?> items -> items;
+            case Map<?, ?> map -> {
+                keys.addAll(map.keySet());
+                yield map.values();
+            }
+            case Map.Entry<?, ?> entry -> {
+                keys.add(entry.getKey());
+                yield Collections.singleton(entry.getValue());
+            }
+            case Optional<?> optional -> optional.stream().toList();
+            default -> List.of();
+        };
+        if (container instanceof SortedMap<?, ?> map) {
+            keys.add(map.comparator());
+        } else if (container instanceof SortedSet<?> set) {
+            keys.add(set.comparator());
+        }
+        requireConstant(keys, nesting);
+        int levels = 0;
+        for (Object item : contents) {
+            levels = Math.max(levels, openLevels(item, nesting));
+        }
+        return levels;
+    }
+
+    private void requireConstant(List<@Nullable Object> values, int nesting) throws Changeable {
+        for (Object value : values) {
+            if (value != null && openLevels(value, nesting) > 0) {
+                throw new Changeable(value);
+            }
+        }
+    }
+
+    private boolean isOpen(Object value) {
+        return value.getClass().isArray()
+                || value instanceof EnumSet
+                || (OPEN_CONTAINERS.contains(value.getClass().getName())
+                        && !(canReadsReorder && value instanceof LinkedHashMap));
+    }
+
+    private static boolean isFixed(Object value) {
+        String name = value.getClass().getName();
+        return FIXED_CONTAINERS.contains(name)
+                || (name.startsWith("java.util.ImmutableCollections$")
+                        && (value instanceof Collection || value instanceof Map));
+    }
+
+    private boolean isImmutable(Object value) {
+        Class<?> type = value.getClass();
+        if (type.isArray()) {
+            return Array.getLength(value) == 0;
+        }
+        return !loader.owns(type)
+                && (IMMUTABLE.contains(type.getName())
+                        || value instanceof Enum
+                        || value instanceof java.nio.charset.Charset
+                        || (type.getPackageName().equals("java.time")
+                                && !(value instanceof Throwable)
+                                && !type.isHidden()));
+    }
+
+    private static int around(int levels) {
+        return levels == 0 ? 0 : levels + 1;
+    }
+}

@@ -1,0 +1,64 @@
+package dev.vatline.runtime.program;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where an error can be thrown into a turn without harm to anything that outlives it: in JDK code that works only on
+ * its operands, called by the program or by the code that handles the program's values.
+ */
+final class SafePlaces {
+    private static final Set<String> PLAIN_PACKAGES = AllowList.words("", """
+            java.lang java.lang.runtime java.math java.nio java.nio.charset java.text java.time java.time.chrono
+            java.time.format java.time.temporal java.util java.util.concurrent.atomic java.util.function
+            java.util.random java.util.regex java.util.stream jdk.internal.icu.impl jdk.internal.icu.text sun.text
+            """);
+
+    private static final Set<String> PLAIN_CLASSES = AllowList.words("jdk.internal.util.", """
+            ArraysSupport DecimalDigits Preconditions
+            """);
+
+    /** The classes of those packages that keep something for the whole process. */
+    private static final Set<String> SHARING_CLASSES = AllowList.words("java.", """
+            lang.Class lang.ClassLoader lang.ClassValue lang.Module lang.Thread lang.ThreadLocal lang.WeakPairMap
+            util.Currency util.Locale util.ResourceBundle util.ServiceLoader util.TimeZone util.WeakHashMap
+            """);
+
+    private static final Set<String> CALLER_PACKAGES =
+            AllowList.words("dev.vatline.", "api runtime.program runtime.value runtime.vat");
+
+    private SafePlaces() {}
+
+    /**
+     * The frames below the JDK call that a thread is in, or null if it is unsafe to stop it there. They are missing from
+     * a stack that was too deep to be read in full, which only a program's data can cause.
+     */
+    static @Nullable List<StackTraceElement> callerIn(StackTraceElement[] stack) {
+        for (StackTraceElement frame : stack) {
+            // A class whose initializer fails is broken for good.
+            if (frame.getMethodName().equals("<clinit>") && !ProgramLoader.owns(frame)) {
+                return null;
+            }
+        }
+        int depth = 0;
+        while (depth < stack.length && isPlain(stack[depth].getClassName())) {
+            depth++;
+        }
+        boolean isSafe = depth == stack.length
+                || ProgramLoader.owns(stack[depth])
+                || (depth > 0 && CALLER_PACKAGES.contains(packageOf(stack[depth].getClassName())));
+        return isSafe ? List.of(stack).subList(depth, stack.length) : null;
+    }
+
+    private static boolean isPlain(String type) {
+        int nested = type.indexOf('$');
+        String outer = nested < 0 ? type : type.substring(0, nested);
+        return PLAIN_CLASSES.contains(outer)
+                || (PLAIN_PACKAGES.contains(packageOf(type)) && !SHARING_CLASSES.contains(outer));
+    }
+
+    private static String packageOf(String type) {
+        return type.substring(0, Math.max(0, type.lastIndexOf('.')));
+    }
+}

@@ -1,0 +1,78 @@
+package dev.vatline.runtime.program;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the {@link Watchdog} knows of one thread. It tells a turn that has passed a limit, and the turn's own code
+ * usually obeys within microseconds. Only one that stays inside a single call is stopped by force.
+ */
+final class Watch {
+    /** A call that lasts this long is working on the program's data, and is no bookkeeping of the runtime's. */
+    private static final long STUCK_NANOS = 1_000_000;
+
+    private static final long NOT_READ = -1;
+
+    /** In rising order of urgency. */
+    enum Finding {
+        /** No turn has run since the last look. */
+        IDLE,
+        BUSY,
+        OVERDUE
+    }
+
+    private final Thread thread;
+    private final Meter meter;
+    private long turn;
+    private long startedNanos;
+    private @Nullable List<StackTraceElement> caller;
+    private long callerSeenNanos;
+
+    Watch(Thread thread, Meter meter) {
+        this.thread = thread;
+        this.meter = meter;
+    }
+
+    boolean isOver() {
+        return !thread.isAlive();
+    }
+
+    Finding look(boolean canStop) {
+        long now = meter.turn();
+        if (now != turn) {
+            turn = now;
+            startedNanos = NOT_READ;
+            caller = null;
+            return Finding.BUSY;
+        } else if (!Meter.isRunning(now)) {
+            return Finding.IDLE;
+        }
+        long nanos = Meter.THREADS.getThreadCpuTime(thread.threadId());
+        if (startedNanos == NOT_READ) {
+            startedNanos = nanos;
+        }
+        String excess =
+                meter.judge(turn, nanos - startedNanos, Meter.THREADS.getThreadAllocatedBytes(thread.threadId()));
+        if (excess == null || !canStop) {
+            return Finding.BUSY;
+        }
+        stopIfStuck(excess, nanos);
+        return Finding.OVERDUE;
+    }
+
+    private void stopIfStuck(String excess, long nanos) {
+        StackTraceElement[] stack = thread.getStackTrace();
+        List<StackTraceElement> seen = SafePlaces.callerIn(stack);
+        if (seen == null || !seen.equals(caller)) {
+            caller = seen;
+            callerSeenNanos = nanos;
+        } else if (nanos - callerSeenNanos >= STUCK_NANOS) {
+            Meter.TurnAborted error = new Meter.TurnAborted(excess);
+            error.setStackTrace(stack);
+            Stopper.stopIf(
+                    thread,
+                    () -> meter.turn() == turn && seen.equals(SafePlaces.callerIn(thread.getStackTrace())),
+                    error);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.runtime.program.Watch.Finding;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+
+/** The thread that looks at every running turn, since the JDK's code calls no {@link Meter}. It sleeps if none runs. */
+final class Watchdog {
+    private static final long LOOK_NANOS = 5_000_000;
+    private static final long URGENT_LOOK_NANOS = 500_000;
+    private static final int QUIET_LOOKS_BEFORE_SLEEP = 20;
+
+    private static final Queue<Watch> WATCHES = new ConcurrentLinkedQueue<>();
+    private static final Thread THREAD =
+            Thread.ofPlatform().name("vatline-watchdog").daemon().start(Watchdog::run);
+
+    private static volatile boolean isAsleep;
+
+    private Watchdog() {}
+
+    /** Watches the current thread for as long as it lives. */
+    static void watch(Meter meter) {
+        WATCHES.add(new Watch(Thread.currentThread(), meter));
+    }
+
+    /** Follows the start of a turn. */
+    static void wake() {
+        if (isAsleep) {
+            LockSupport.unpark(THREAD);
+        }
+    }
+
+    private static void run() {
+        boolean canStop = acquireStopper();
+        int quietLooks = 0;
+        while (true) {
+            // Set before the look, so that a turn is either seen by it or sees this.
+            isAsleep = quietLooks >= QUIET_LOOKS_BEFORE_SLEEP;
+            WATCHES.removeIf(Watch::isOver);
+            Finding worst = Finding.IDLE;
+            for (Watch watch : WATCHES) {
+                Finding found = watch.look(canStop);
+                worst = found.compareTo(worst) > 0 ? found : worst;
+            }
+            quietLooks = worst == Finding.IDLE ? quietLooks + 1 : 0;
+            if (isAsleep && quietLooks > 0) {
+                LockSupport.park();
+                quietLooks = 0;
+            }
+            isAsleep = false;
+            LockSupport.parkNanos(worst == Finding.OVERDUE ? URGENT_LOOK_NANOS : LOOK_NANOS);
+        }
+    }
+
+    private static boolean acquireStopper() {
+        try {
+            Stopper.acquire();
+            // Loading these classes at the first need would give a turn time to fill the heap.
+            var _ = SafePlaces.callerIn(new Meter.TurnAborted("").getStackTrace());
+            return true;
+        } catch (InterruptedException | IllegalStateException error) {
+            System.getLogger(Watchdog.class.getName())
+                    .log(
+                            System.Logger.Level.ERROR,
+                            "A runaway call into the JDK cannot be stopped in this JVM. Is a debugger attached?",
+                            error);
+            return false;
+        }
+    }
+}

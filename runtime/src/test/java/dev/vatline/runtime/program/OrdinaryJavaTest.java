@@ -1,0 +1,48 @@
+package dev.vatline.runtime.program;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.vat.Code;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Programs as people write them are accepted, and give the answers that the same jar gives on a plain class path. */
+class OrdinaryJavaTest {
+    private static final String VAT = """
+            interface Job extends Remote { Promise<String> run() throws Exception; }
+            class App extends Durable<Void> implements Job {
+              public Promise<String> run() throws Exception { return Promise.of(Sample.run().toString()); }
+            }
+            """;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"collections", "constants", "control", "enums", "streams", "text", "time-and-money", "types"})
+    void aDeployedProgramMeansTheSame(String topic, @TempDir Path folder) throws IOException {
+        byte[] jar;
+        try (InputStream source = getClass().getResourceAsStream("/ordinary/" + topic + ".txt")) {
+            jar = Jars.compile(new String(source.readAllBytes(), UTF_8) + VAT);
+        }
+        URL file = Files.write(folder.resolve("app.jar"), jar).toUri().toURL();
+        try (var plain = new URLClassLoader(new URL[] {file})) {
+            assertThat(run(LoadedProgram.load(jar)))
+                    .isEqualTo(run(Code.of(plain)))
+                    .hasSizeGreaterThan(50);
+        }
+    }
+
+    private static String run(Code code) {
+        Bench bench = Jars.bench(code);
+        return (String) bench.ask(bench.create("app.App"), "run");
+    }
+}
