@@ -25,17 +25,20 @@ Seed 259060 failed the time check: a call came 80 ms late, in the right order. I
 value of another promise, which it also held and never opened. A trace shows that its kernel was told that value and so took in
 `p` a second time. Its splice then waited for its close, and the call arrived just when the old path would have brought it.
 
-**The check was wrong by its own rule.** It allows that time to a vat that gets a promise again after a call on it, but it saw only
-the copies that a program looked at. It now follows the values of the promises that a vat was given. Such a copy counts only if
-the vat is seen to hold the promise and the promise has been called. It has the same bound as any other copy, and gives no waking more time.
+**The check was first widened, and that was the wrong remedy.** It allowed that time to any vat that got a promise again after a call on
+it, and it was taught to see copies inside unopened values. But the only call on `p` was the vat's own, which its splice could have
+counted. The kernel was slower than the protocol allows, and the check had never been able to say so.
 
-**It is not quite as strict.** A history does not show when a kernel lets go of the outer promise, so the check may count a copy that
-never came. With every splice made to wait for its close, the old check fails 53 of 300 timed seeds and the new one 52. Whether the
-one that was lost has a real second copy was not examined. `AblationTest` catches that change at seed 4.
+The kernel was then fixed, and the check replaced by a stricter one ([oracle](oracle.md#time)). With every splice made to wait for its
+close, seeds 0 to 299 on bare kernels fail as follows. The last set contains both of the others.
 
-**The kernel is slower here than it need be.** The only call on `p` was the vat's own, which its splice could have counted. A copy says
-that it follows calls, but not whose, so the kernel must take them for someone else's. The check has never told the two apart either.
-The remedy is for a copy to name the one holder whose calls it follows, which changes the format of a copy. That has not been done.
+| Check | Seeds that fail |
+|---|---|
+| Before it was widened | 60 |
+| Widened | 58 |
+| Now | 208 |
+
+The kernel as it was before the fix fails the present check in 78 of those seeds, with nothing taken out.
 
 ## A disk lost during the founding
 

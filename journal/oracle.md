@@ -44,14 +44,32 @@ missing splice went from 25 to 0.
 ## Time
 
 Each call gets a due time from its path: to the home of its target, onward when each promise resolves, and straight to
-the object if the sender had been told. A later arrival is excused if it is in the same millisecond as the object's
-previous delivery, or falls in the one slower case. The first excuse does not check that the earlier call is a true
-predecessor; it relies on a hidden round trip seldom ending in that very millisecond.
+the object if the sender had been told. A later arrival needs one of two excuses, and what decides them is the hard part.
 
-The first version allowed the slower case to anyone who held a promise that had been called. Its own unit test showed
-that this excused a plain extra hop. Now it needs a second copy of the promise, or a holder on the object's machine. The
-tests demand that each excuse covers under 5% of calls, and that a kernel whose splices always wait for the close is
-caught, which happens at seed 4. We had expected the new kernel to fail this check somewhere. It never has.
+| Version | Late behind another call | The slower case | Ablated seeds caught |
+|---|---|---|---|
+| First | Any call to the object in the same millisecond | Anyone who held a promise that had been called | Its own unit test showed that it excused a plain extra hop |
+| Second | The same | Every call to the object, once any holder had a second copy, or was on the object's machine, after anyone's call | 60 of 300 |
+| Now | A call that it had to follow | Only calls that follow the holder, if its copy follows another vat's call and has a rival | 208 of 300 |
+
+We had expected the kernel to fail the second version somewhere, and it did once in 25,000 timed seeds. That said little about the
+kernel: it fails the present version in 78 of 300.
+
+The present check keeps a graph of **grips**. Each is one vat's hold on one reference at one moment, and follows the vat's earlier
+grip and those of its givers and resolvers. A call's predecessors are the calls in the past of its grip. A copy follows someone else's
+call if one is in the past of its giver's grip on that promise. A *rival* is an earlier copy, or a settled one or a call through the
+promise that comes ahead of the holder's own answer. The excuse ends when the old path would have brought the call, or when one
+message has gone along it since the holder was told, whichever is first.
+
+It errs toward excusing in three ways, each because a history does not show the thing.
+
+- A vat is taken to hear a value as soon as there is one, and to forget nothing. Kernels are told values that programs never open.
+- A vat's grip on an object includes its calls on every promise that leads there, told or not.
+- What a vat is given in one millisecond, it had from the start of that millisecond. We first kept exact order, and 144 of 20,000
+  seeds failed: a client's kernel had taken in a reference before the client's answer to an earlier call reached it.
+
+Another wrong guess was that a vat hears through `via` when the call is delivered. It hears just before, and its continuation
+runs first. The tests demand that each excuse covers under 5% of calls.
 
 ## Two levels
 

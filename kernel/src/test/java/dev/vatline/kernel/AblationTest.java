@@ -80,6 +80,16 @@ class AblationTest {
                 "PUNCTUALITY");
     }
 
+    @Test
+    void ifACopyDidNotSayWhoseCallsItFollowsCallsWouldBeLate() throws Exception {
+        assertCaught(
+                SymptomInFineWeather.class,
+                "frame.Past",
+                "caller",
+                code -> code.lconst_0().lreturn(),
+                "PUNCTUALITY");
+    }
+
     private static void assertCaught(
             Class<? extends LongFunction<String>> run,
             String type,

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -151,6 +152,10 @@ final class Facts {
 
     boolean mayHaveEnded(Ref object) {
         return endedVats.contains(makers.get(object));
+    }
+
+    At<Event.Sent> sent(String message) {
+        return Objects.requireNonNull(sends.get(message), message);
     }
 
     Step stepOf(At<?> at) {

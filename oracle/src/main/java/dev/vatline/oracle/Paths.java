@@ -38,7 +38,7 @@ final class Paths {
     List<Stop> of(String message) {
         List<Stop> stops = byMessage.get(message);
         if (stops == null) {
-            Facts.At<Event.Sent> sent = Objects.requireNonNull(facts.sends.get(message));
+            Facts.At<Event.Sent> sent = facts.sent(message);
             Step step = facts.stepOf(sent);
             stops = toObject(shortened(sent.event().target(), step), at(step));
             byMessage.put(message, stops);
@@ -59,6 +59,11 @@ final class Paths {
         List<Stop> stops = new ArrayList<>(List.of(start));
         walk(promise, stops);
         return stops.getLast();
+    }
+
+    /** When a holder would hear a promise's final value, if it subscribed from where it is. */
+    Stop heard(Ref promise, Stop holder) {
+        return hop(toValue(promise, holder), holder.machine);
     }
 
     /** The first stop of anything that is sent on an object, or on a promise which has a resolution. */
@@ -94,7 +99,8 @@ final class Paths {
         stops.add(new Stop(stop.machine, Math.max(stop.millis, hop(stops.getLast(), stop.machine).millis)));
     }
 
-    private static Ref shortened(Ref ref, Step step) {
+    /** The object, if a step shows that its vat has been told it. */
+    static Ref shortened(Ref ref, Step step) {
         for (Event event : step.events()) {
             if (event instanceof Event.Told(Ref promise, Result.Reference(Ref object)) && promise.equals(ref)) {
                 return object;

@@ -19,8 +19,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Ann asks Bob for an account that lives at the bank. Every hop takes 40 ms. */
+/** Ann asks Bob for an account that lives at the bank. Every hop takes 40 ms, but Cy is on her machine. */
 class PunctualityTest {
+    private static final Ref ANN = Ref.object("ann");
+    private static final Ref CY = Ref.object("cy");
+
     @Test
     void aPipelinedCallTravelsWithTheAnswer() {
         Step ask = new Step("ann", 0, called("ask", BOB, P), sent("m", P));
@@ -57,26 +60,84 @@ class PunctualityTest {
     }
 
     @Test
-    void aCopyInAValueThatNobodyOpensGetsTheTimeOfAnyOtherCopy() {
-        assertThat(lateAfterWrapping(20, List.of(P), 180)).isEmpty();
-        assertThat(lateAfterWrapping(20, List.of(P), 181)).containsExactly("m2");
+    void aCallThatOnlyHappensToArriveWithAnotherHasNoExcuse() {
+        Step ann = new Step("ann", 0, called("ask", BOB, P), sent("m1", ACCOUNT));
+        Step cy = new Step("cy", 40, sent("m2", ACCOUNT));
+
+        assertThat(late(ann, cy, new Step("bank", 80, got("m2", ACCOUNT)), new Step("bank", 80, got("m1", ACCOUNT))))
+                .containsExactly("m1");
     }
 
     @Test
-    void aValueExcusesNothingUnlessItBringsThePromiseBackAfterACall() {
-        assertThat(lateAfterWrapping(20, List.of(), 160)).containsExactly("m2");
-        assertThat(lateAfterWrapping(5, List.of(P), 160)).containsExactly("m2");
+    void aSecondCopyBehindSomeoneElsesCallMayCostWhatTheOldPathDoes() {
+        assertThat(lateAfter(comesBack(true, P), 160)).isEmpty();
+        assertThat(lateAfter(comesBack(true, P), 161)).containsExactly("m2");
     }
 
-    /** Ann calls P at 10 ms, and resolves a promise of her own to data. Her direct call is due at 120 ms. */
-    private static List<String> lateAfterWrapping(long wrappedMillis, List<Ref> contents, long arrivalMillis) {
+    @Test
+    void aSecondCopyBehindOnlyTheHoldersOwnCallCostsNothing() {
+        assertThat(lateAfter(comesBack(false, P), 120)).isEmpty();
+        assertThat(lateAfter(comesBack(false, P), 121)).containsExactly("m2");
+    }
+
+    @Test
+    void aCopyInAValueThatNobodyOpensCountsLikeAnyOther() {
+        assertThat(lateAfter(comesBack(true, Q), 160)).isEmpty();
+        assertThat(lateAfter(comesBack(true, Q), 161)).containsExactly("m2");
+        assertThat(lateAfter(comesBack(false, Q), 160)).containsExactly("m2");
+    }
+
+    @Test
+    void someoneElsesCallExcusesNothingUnlessACopyFollowsIt() {
+        List<Step> steps = comesBack(false, P);
+        steps.add(new Step("cy", 30, sent("after", P)));
+        steps.add(new Step("bank", 110, got("after", ACCOUNT)));
+
+        assertThat(lateAfter(steps, 160)).containsExactly("m2");
+    }
+
+    @Test
+    void anOnlyCopyIsCoveredByItsOwnAnswer() {
+        assertThat(late(
+                        new Step("ann", 0, called("ask", BOB, P), sent("m1", P), sent("pass", CY, P)),
+                        new Step("cy", 0, got("pass", CY, P)),
+                        new Step("bank", 80, got("m1", ACCOUNT)),
+                        new Step("cy", 80, told(P, ACCOUNT), sent("m2", ACCOUNT)),
+                        new Step("bank", 160, got("m2", ACCOUNT))))
+                .containsExactly("m2");
+    }
+
+    @Test
+    void theSlowerCasePassesOnOnlyWithTheHoldersReference() {
+        List<Step> steps = comesBack(true, P);
+        steps.add(new Step("cy", 90, sent("m3", ACCOUNT)));
+        steps.add(new Step("bank", 160, got("m3", ACCOUNT)));
+        List<Step> passedOn = new ArrayList<>(steps);
+        passedOn.add(new Step("ann", 80, sent("give", CY, ACCOUNT)));
+        passedOn.add(new Step("cy", 80, got("give", CY, ACCOUNT)));
+
+        assertThat(lateAfter(steps, 160)).containsExactly("m3");
+        assertThat(lateAfter(passedOn, 160)).isEmpty();
+    }
+
+    /** Ann gives P to Cy, beside her. One of them calls it, and Cy gives it back: as it is, or inside the value of Q. */
+    private static List<Step> comesBack(boolean cyCalls, Ref as) {
         List<Step> steps = new ArrayList<>(List.of(
-                new Step("ann", 0, called("ask", BOB, P), new Event.Created(Q)),
-                new Step("ann", 10, sent("m1", P)),
-                new Step("ann", wrappedMillis, new Event.Resolved(Q, new Result.Data("box", contents))),
-                new Step("ann", 80, told(P, ACCOUNT), sent("m2", ACCOUNT)),
-                new Step("bank", 90, got("m1", ACCOUNT)),
-                new Step("bank", arrivalMillis, got("m2", ACCOUNT))));
+                new Step("ann", 0, called("ask", BOB, P)),
+                new Step("ann", 10, sent("lend", CY, P)),
+                new Step("cy", 10, got("lend", CY, P), new Event.Created(Q)),
+                new Step("cy", 20, new Event.Resolved(Q, new Result.Data("box", List.of(P))), sent("back", ANN, as)),
+                new Step("ann", 20, got("back", ANN, as)),
+                new Step("bank", 90, got("m1", ACCOUNT))));
+        steps.add(cyCalls ? 3 : 1, new Step(cyCalls ? "cy" : "ann", 10, sent("m1", P)));
+        return steps;
+    }
+
+    /** Ann is told at 80 ms, and her direct call is due at 120 ms. By the old path it would come at 160 ms. */
+    private static List<String> lateAfter(List<Step> before, long arrivalMillis) {
+        List<Step> steps = new ArrayList<>(before);
+        steps.add(new Step("ann", 80, told(P, ACCOUNT), sent("m2", ACCOUNT)));
+        steps.add(new Step("bank", arrivalMillis, got("m2", ACCOUNT)));
         steps.sort(Comparator.comparingLong(Step::timeMillis));
         return late(steps.toArray(Step[]::new));
     }
@@ -84,6 +145,8 @@ class PunctualityTest {
     private static List<String> late(Step... steps) {
         List<Step> history = new ArrayList<>(List.of(steps));
         history.addFirst(turn("bank", new Event.Created(ACCOUNT)));
+        history.addFirst(turn("ann", new Event.Created(ANN)));
+        history.addFirst(turn("cy", new Event.Created(CY)));
         history.add(new Step(
                 "bob",
                 40,
@@ -91,7 +154,7 @@ class PunctualityTest {
                 got("ask", BOB),
                 new Event.Returned("ask", new Result.Reference(ACCOUNT))));
         assertThat(Oracle.check(history)).isEmpty();
-        return Punctuality.check(history, Map.of("ann", 0, "bob", 1, "bank", 2), 40).violations().stream()
+        return Punctuality.check(history, Map.of("ann", 0, "cy", 0, "bob", 1, "bank", 2), 40).violations().stream()
                 .map(violation -> violation.subjects().getFirst())
                 .toList();
     }

@@ -41,7 +41,7 @@ class RandomRunsTest {
     }
 
     @Test
-    void aPromiseThatComesBackInAnUnopenedValueIsNoLaterThanItsOldPath() {
+    void aPromiseThatComesBackInAnUnopenedValueAfterTheHoldersOwnCallCostsNoTime() {
         assertThat(run(259_060).symptom()).isEmpty();
     }
 
