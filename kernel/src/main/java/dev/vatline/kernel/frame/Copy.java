@@ -43,8 +43,8 @@ public sealed interface Copy {
     record Settled(long name, long[] via, Outcome outcome) implements Copy {}
 
     static boolean hasTickets(List<Copy> copies) {
-        for (Copy copy : copies) {
-            if (copy instanceof OfPromise) {
+        for (int i = 0; i < copies.size(); i++) {
+            if (copies.get(i) instanceof OfPromise) {
                 return true;
             }
         }
@@ -53,9 +53,9 @@ public sealed interface Copy {
 
     static long sizeBytes(List<Copy> copies) {
         long total = 0;
-        for (Copy copy : copies) {
+        for (int i = 0; i < copies.size(); i++) {
             total += FIXED_BYTES
-                    + switch (copy) {
+                    + switch (copies.get(i)) {
                         case OfObject object -> (long) Long.BYTES * object.fence.length;
                         case OfPromise promise -> promise.past == null ? 0L : Past.BYTES;
                         case Settled settled -> (long) Long.BYTES * settled.via.length + settled.outcome.sizeBytes();

@@ -31,8 +31,8 @@ public final class Transit {
 
     /** Gets ready for the answers to the promises in a frame that has just passed. */
     void admit(List<Copy> copies) {
-        for (Copy copy : copies) {
-            if (copy instanceof Copy.OfPromise promise && tickets.peek(promise.ticket(), 0) == null) {
+        for (int i = 0; i < copies.size(); i++) {
+            if (copies.get(i) instanceof Copy.OfPromise promise && tickets.peek(promise.ticket(), 0) == null) {
                 tickets.add(promise.ticket(), 0, new Ticket.Loose(promise));
             }
         }
