@@ -15,9 +15,11 @@ public final class MemoryRows implements Rows {
     private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
     private final Deque<Row> undo = new ArrayDeque<>();
     private long writes;
+    private long reads;
 
     @Override
     public byte[] get(byte[] key) {
+        reads++;
         return rows.get(key);
     }
 
@@ -37,6 +39,7 @@ public final class MemoryRows implements Rows {
             }
             found.add(new Row(entry.getKey(), entry.getValue()));
         }
+        reads += found.size();
         return found;
     }
 
@@ -59,6 +62,11 @@ public final class MemoryRows implements Rows {
     public void delete(byte[] key) {
         writes++;
         undo.add(new Row(key, rows.remove(key)));
+    }
+
+    /** How many rows have been asked for or scanned. */
+    public long reads() {
+        return reads;
     }
 
     /** How many writes there have been, less those that were lost. */
