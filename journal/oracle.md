@@ -52,7 +52,7 @@ the object if the sender had been told. A later arrival needs one of two excuses
 | Second | The same | Every call to the object, once any holder had a second copy, or was on the object's machine, after anyone's call | 60 of 300 |
 | Now | A call that it had to follow | Only calls that follow the holder, if its copy follows another vat's call and has a rival | 208 of 300 |
 
-We had expected the kernel to fail the second version somewhere, and it did once in 25,000 timed seeds. That said little about the
+We had expected the kernel to fail the second version somewhere, and it did once in over 20,000 timed seeds. That said little about the
 kernel: it fails the present version in 78 of 300.
 
 The present check keeps a graph of **grips**. Each is one vat's hold on one reference at one moment, and follows the vat's earlier

@@ -31,5 +31,5 @@ The holder itself was safe, since its handle on the object kept the splice. A th
 2. An old copy of `p` reaches her, still unresolved and following nothing. She gives it to Eve.
 3. Eve hears the value from someone else, and calls it. Her call overtakes Ann's, though Ann called and then passed.
 
-It needs three slow links at once, and 240,000 random runs had not met it. The entry now also lingers until its splice has passed. The
+It needs three slow links at once, and over 200,000 random runs had not met it. The entry now also lingers until its splice has passed. The
 last test in `SpliceTest` is this story, and failed before the fix.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What the kernel does in steps, in windows or with weights is only tested by more than one step's worth. */
@@ -157,6 +158,7 @@ class LargeNumbersTest {
     }
 
     @Test
+    @Tag("heavy")
     void aLongPathMadeInOneTurnIsWalkedBetweenABystandersTurns() {
         long bystander = script.vat("bystander", 0);
         List<Long> framesStillToDo = new ArrayList<>();

@@ -216,7 +216,8 @@ class StoreTest {
             if (id < 6000 && dice.nextInt(4) > 0) {
                 alarms.set(key.major(), new Alarms.Alarm(Alarms.Kind.NOTICE, 0, id, 0));
                 model.add(key);
-            } else if (dice.nextBoolean() && model.ceiling(key) instanceof Key later) {
+            } else if (dice.nextBoolean() && model.ceiling(key) != null) {
+                Key later = model.ceiling(key);
                 alarms.cancel(later.major(), later.minor());
                 model.remove(later);
             } else if (!model.isEmpty()) {
