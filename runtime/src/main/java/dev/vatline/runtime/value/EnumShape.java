@@ -37,6 +37,10 @@ public final class EnumShape implements Shape {
         }
     }
 
+    Class<?> type() {
+        return type;
+    }
+
     public static EnumShape of(Class<?> type) {
         return SHAPES.get(type);
     }

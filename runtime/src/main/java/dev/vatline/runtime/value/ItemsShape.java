@@ -4,7 +4,9 @@ import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param type the declared class
  */
 public record ItemsShape(Class<?> type, Shape item) implements Shape {
-    static boolean covers(Class<?> type) {
+    static boolean covers(Class<?> type, Shape item) {
+        if (type == EnumSet.class) {
+            return item instanceof EnumShape;
+        }
         return Collection.class.isAssignableFrom(type)
                 && (type.isAssignableFrom(ArrayList.class)
                         || type.isAssignableFrom(LinkedHashSet.class)
                         || type.isAssignableFrom(TreeSet.class)
-                        || type.isAssignableFrom(ArrayDeque.class));
+                        || type.isAssignableFrom(ArrayDeque.class)
+                        || type.isAssignableFrom(LinkedList.class));
     }
 
     @Override
@@ -47,6 +53,7 @@ public record ItemsShape(Class<?> type, Shape item) implements Shape {
         return type.isArray() ? item.describe() + "[]" : type.getSimpleName() + "<" + item.describe() + ">";
     }
 
+    @SuppressWarnings({"rawtypes", "unchecked", "JdkObsolete"})
     private Object collect(List<@Nullable Object> items) {
         if (type.isInstance(items)) {
             return items;
@@ -56,6 +63,12 @@ public record ItemsShape(Class<?> type, Shape item) implements Shape {
             return new TreeSet<>(items);
         } else if (type.isAssignableFrom(ArrayDeque.class)) {
             return new ArrayDeque<>(items);
+        } else if (type.isAssignableFrom(LinkedList.class)) {
+            return new LinkedList<>(items);
+        } else if (type == EnumSet.class) {
+            Collection<@Nullable Object> set = EnumSet.noneOf((Class) ((EnumShape) item).type());
+            set.addAll(items);
+            return set;
         }
         Object array = Array.newInstance(type.componentType(), items.size());
         for (int i = 0; i < items.size(); i++) {

@@ -1,12 +1,25 @@
 package dev.vatline.runtime.value;
 
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A map. It is written as fields if its keys are strings, and otherwise as a list of pairs. */
-public record MapShape(boolean sorted, Shape key, Shape value) implements Shape {
+public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
+    static boolean covers(Class<?> type, Shape key) {
+        return type == EnumMap.class
+                ? key instanceof EnumShape
+                : Map.class.isAssignableFrom(type)
+                        && (type.isAssignableFrom(LinkedHashMap.class) || type.isAssignableFrom(TreeMap.class));
+    }
+
+    public boolean sorted() {
+        return SortedMap.class.isAssignableFrom(type);
+    }
+
     @Override
     public Object read(ValueReader in) {
         Map<@Nullable Object, @Nullable Object> map = ofAbsent();
@@ -23,7 +36,7 @@ public record MapShape(boolean sorted, Shape key, Shape value) implements Shape 
         while (in.nextItem()) {
             in.startList();
             Object entryKey = in.nextValue(key);
-            if (sorted && !(entryKey instanceof Comparable)) {
+            if ((sorted() || type == EnumMap.class) && !(entryKey instanceof Comparable)) {
                 throw ValueException.wrongType("a key of a sorted map cannot be compared");
             }
             map.put(entryKey, in.nextValue(value));
@@ -35,12 +48,16 @@ public record MapShape(boolean sorted, Shape key, Shape value) implements Shape 
     }
 
     @Override
+    @SuppressWarnings({"rawtypes", "unchecked"})
     public Map<@Nullable Object, @Nullable Object> ofAbsent() {
-        return sorted ? new TreeMap<>() : new LinkedHashMap<>();
+        if (type == EnumMap.class) {
+            return new EnumMap(((EnumShape) key).type());
+        }
+        return sorted() ? new TreeMap<>() : new LinkedHashMap<>();
     }
 
     @Override
     public String describe() {
-        return (sorted ? "SortedMap<" : "Map<") + key.describe() + ", " + value.describe() + ">";
+        return (sorted() ? "SortedMap<" : "Map<") + key.describe() + ", " + value.describe() + ">";
     }
 }

@@ -22,6 +22,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -208,7 +209,7 @@ public enum Scalar implements Shape {
             case WHOLE, FRACTION -> number(in);
             case TEXT -> in.text();
             case LIST -> new ItemsShape(List.class, ANY).read(in);
-            case FIELDS -> new MapShape(false, STRING, ANY).read(in);
+            case FIELDS -> new MapShape(Map.class, STRING, ANY).read(in);
             default -> bytes(in);
         };
     }

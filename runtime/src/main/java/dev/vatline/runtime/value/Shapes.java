@@ -13,12 +13,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Finds the shape of a declared type, or says why it is not a value. */
 public final class Shapes {
@@ -98,12 +96,11 @@ public final class Shapes {
             throw notAValue(type);
         } else if (type.isArray()) {
             return new ItemsShape(type, resolve(type.componentType(), Map.of()));
-        } else if (ItemsShape.covers(type)) {
+        } else if (ItemsShape.covers(type, first)) {
             return new ItemsShape(type, first);
-        } else if (Map.class.isAssignableFrom(type)
-                && (type.isAssignableFrom(LinkedHashMap.class) || type.isAssignableFrom(TreeMap.class))) {
+        } else if (MapShape.covers(type, first)) {
             Shape value = arguments.isEmpty() ? Scalar.ANY : arguments.getLast();
-            return new MapShape(!type.isAssignableFrom(LinkedHashMap.class), first, value);
+            return new MapShape(type, first, value);
         } else if (type.isEnum()) {
             return EnumShape.of(type);
         } else if (type.isRecord()) {

@@ -12,6 +12,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,23 @@ class OrdinaryJavaTest {
                     .isEqualTo(run(Code.of(plain)))
                     .hasSizeGreaterThan(50);
         }
+    }
+
+    @Test
+    void collectionsOfEnumsAreSavedAndKeepTheirOrder() {
+        Bench bench = IsolationTest.bench(IsolationTest.program("""
+                Month month = Month.of(13 - count);
+                totals.put(month, count); seen.add(month); latest.addFirst(month);
+                result = totals + " " + seen + " " + latest;
+                """, """
+                final EnumMap<Month, Integer> totals = new EnumMap<>(Month.class);
+                final EnumSet<Month> seen = EnumSet.noneOf(Month.class);
+                final LinkedList<Month> latest = new LinkedList<>();
+                """));
+        long app = bench.create("app.App");
+        bench.ask(app, "run");
+        assertThat(bench.ask(app, "run"))
+                .isEqualTo("{NOVEMBER=2, DECEMBER=1} [NOVEMBER, DECEMBER] [NOVEMBER, DECEMBER]");
     }
 
     private static String run(Code code) {
