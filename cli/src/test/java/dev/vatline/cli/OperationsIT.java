@@ -83,7 +83,8 @@ class OperationsIT {
             isDone.set(true);
             assertThat(deposits.get()).isPositive();
             dismissAFailure(teller, account);
-            operate("token", "revoke", "teller");
+            assertThat(attempt("token", "revoke", "admin").output).contains("the token that this command uses");
+            assertThat(operate("token", "revoke", "teller")).contains("on every node");
             assertThat(teller.ended().get().getMessage()).contains("revoked");
         }
         assertThatThrownBy(() -> connect("teller.token")).hasMessageContaining("token");

@@ -43,7 +43,7 @@ final class Clerk {
             case AdminRequest.Break(int kernel, Breakage order) ->
                 change(kernel, k -> k.breakPromise(order), "it has settled or moved on since it was looked at", reply);
             case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
-            case AdminRequest.Amend(Amendment amendment) -> amend(amendment, reply);
+            case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, reply);
             case AdminRequest.Copy copy -> copy(copy, reply);
             case AdminRequest.ReadCharter _ -> readCharter(reply);
             case AdminRequest.ListTraces _ ->
@@ -56,7 +56,7 @@ final class Clerk {
             }
             case AdminRequest.Sound sound -> node.desk.sound(sound.to(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
-            case AdminRequest.ListTokens _ -> reply.accept(NOT_HERE);
+            case AdminRequest.Amend _, AdminRequest.ListTokens _ -> reply.accept(NOT_HERE);
         }
     }
 
@@ -135,9 +135,10 @@ final class Clerk {
         }
     }
 
-    private void amend(Amendment amendment, Consumer<AdminReply> reply) {
+    /** A node that has missed a revocation could otherwise let the revoked token make itself another. */
+    private void amend(long askersVersion, Amendment amendment, Consumer<AdminReply> reply) {
         Keeper keeper = node.steward.keeper();
-        if (keeper == null || !keeper.canJudge(amendment)) {
+        if (keeper == null || askersVersion < node.self.charter().version() || !keeper.canJudge(amendment)) {
             reply.accept(NOT_HERE);
         } else {
             keeper.amend(

@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's copy of the charter fresh and on disk. The leading keeper announces each version to the nodes that
- * check in with it. A node that missed one hears of it at its next check-in, or from any peer's hello.
+ * check in with it. A node that missed one hears of it at its next check-in, or from any peer's hello or request. One
+ * that the keepers do not answer asks other nodes.
  */
 final class Steward implements Keeper.Outlet {
     private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
@@ -46,6 +47,7 @@ final class Steward implements Keeper.Outlet {
     private final Map<Integer, String> lostHistories = new ConcurrentHashMap<>();
 
     private long savedVersion;
+    private int unansweredCheckIns;
     private long sweptVersion;
     private long fetchedVersion;
     private long fetchAgainMillis = Long.MIN_VALUE;
@@ -112,6 +114,7 @@ final class Steward implements Keeper.Outlet {
                 count(sender, keeper);
             }
             case PeerMessage.Counted(long version, long term) -> {
+                unansweredCheckIns = 0;
                 shard.routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
                 if (version <= self.charter().version()) {
@@ -119,10 +122,12 @@ final class Steward implements Keeper.Outlet {
                 }
                 sweepIfCurrent(version);
             }
-            case PeerMessage.Ask(long id, byte[] request) ->
+            case PeerMessage.Ask(long id, byte[] request) -> {
+                sender.reply(new PeerMessage.Here(self.charter().version()));
                 node.clerk.answer(
                         AdminRequest.decode(request),
                         reply -> sender.reply(new PeerMessage.Answer(id, reply.encode())));
+            }
             case PeerMessage.Answer(long id, byte[] reply) -> node.desk.answered(id, AdminReply.decode(reply));
         }
     }
@@ -193,8 +198,26 @@ final class Steward implements Keeper.Outlet {
     private void tick() {
         if (!isStopped) {
             loop.schedule(node.tuning.checkInMillis() * 1_000_000, this::tick);
+            if (unansweredCheckIns > 0) {
+                askPeers(unansweredCheckIns - 1);
+            }
+            unansweredCheckIns++;
             checkIn();
             save();
+        }
+    }
+
+    /**
+     * A revocation must spread by any path. Each round asks one node that each loop is already connected to, and one at a
+     * distance of 1, 2, 4 and so on in the map, so that few connections are opened however long the keepers are away.
+     */
+    private void askPeers(int round) {
+        int nodes = self.map().nodes().size();
+        if (self.id() != ClusterMap.NOBODY && nodes > 1) {
+            int distances = Integer.SIZE - Integer.numberOfLeadingZeros(nodes - 1);
+            int peer = (self.id() + (1 << (round % distances))) % nodes;
+            shard.channels.send(peer, Lane.LINKS, new PeerMessage.Ping(), true);
+            node.shards.forEach(each -> each.loop.execute(() -> each.channels.ping(round)));
         }
     }
 

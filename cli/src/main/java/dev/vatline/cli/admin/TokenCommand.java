@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,6 +25,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "token", description = "Create, list and revoke the tokens that clients connect with.")
 public final class TokenCommand {
     private static final String FILE = "A new file for the secret, which only you can read.";
+
+    /** Long enough for a node that cannot reach the keepers to have asked its peers. */
+    private static final Duration CONFIRMING = Duration.ofSeconds(8);
 
     record Row(String name, String holder, boolean administer, List<String> names) {}
 
@@ -104,12 +108,33 @@ public final class TokenCommand {
         System.out.print(json ? Json.line(new Listing(rows)) + System.lineSeparator() : columns.toString());
     }
 
-    @Command(name = "revoke", description = "Revoke a token, and close its connections on every node.")
-    void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster) throws IOException {
+    @Command(
+            name = "revoke",
+            description = "Revoke a token, and close its connections. Exits with 1 if a node has not confirmed that.")
+    void revoke(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster)
+            throws IOException, InterruptedException {
+        String ownDigest = Tokens.digest(cluster.operatorOptions().token());
+        List<String> unaware;
         try (Operator operator = new Operator(cluster)) {
+            if (operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class).tokens().stream()
+                    .anyMatch(
+                            token -> token.name().equals(name) && token.digest().equals(ownDigest))) {
+                throw new IllegalArgumentException(name + " is the token that this command uses. Revoke it with another"
+                        + " that can administer, which also shows that the other works");
+            }
             operator.amend(new Amendment.Revoke(name));
+            long version = operator.ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
+                    .charter()
+                    .version();
+            unaware = operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING)
+                    .nodesBehind(version);
         }
-        System.out.println("Revoked the token " + name + ".");
+        if (!unaware.isEmpty()) {
+            throw new IllegalStateException("the token " + name + " is revoked, but these nodes have not confirmed it,"
+                    + " and may accept it until they reach a node that knows: " + String.join(", ", unaware)
+                    + ". `vatline status` lists them until they have");
+        }
+        System.out.println("Revoked the token " + name + " on every node.");
     }
 
     /** Returns the secret's digest. */

@@ -28,6 +28,19 @@ public sealed interface AdminReply {
 
     /** The map of the node that was asked, and the report of each node that answered it. */
     record Reports(ClusterMap map, Seat keepers, List<NodeReport> nodes) implements AdminReply {
+        /** The names of the nodes that did not answer, or that have a map older than {@code version}. */
+        public List<String> nodesBehind(long version) {
+            Health health = new Health(this);
+            return map.nodes().stream()
+                    .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
+                    .filter(node -> {
+                        NodeReport report = health.node(node.id());
+                        return report == null || report.mapVersion() < version;
+                    })
+                    .map(ClusterMap.Member::name)
+                    .toList();
+        }
+
         /** Whether every kernel has a leader that is running it. */
         public boolean isServing() {
             return new Health(this).isServing();

@@ -24,6 +24,9 @@ public sealed interface AdminRequest {
 
     record Amend(Amendment amendment) implements AdminRequest {}
 
+    /** An {@link Amend} on its way to the keepers, with the version of the charter in which its token was found. */
+    record Propose(long charterVersion, Amendment amendment) implements AdminRequest {}
+
     /** Gets {@link AdminReply.Tokens}. */
     record ListTokens() implements AdminRequest {}
 
@@ -74,6 +77,8 @@ public sealed interface AdminRequest {
             case Dismiss(int kernel, long failure) -> out.tag(3).number(kernel).number(failure);
             case OverrideGate(int group) -> out.tag(4).number(group);
             case Amend(Amendment amendment) -> amendment.write(out.tag(5));
+            case Propose(long version, Amendment amendment) ->
+                amendment.write(out.tag(16).number(version));
             case ListTraces _ -> out.tag(64);
             case ReadTrace read -> Records.write(read, out.tag(65));
             case Sample _ -> out.tag(66);
@@ -99,6 +104,7 @@ public sealed interface AdminRequest {
                 case 4 -> new OverrideGate(in.count());
                 case 5 -> new Amend(Amendment.read(in));
                 case 6 -> new ListTokens();
+                case 16 -> new Propose(in.number(), Amendment.read(in));
                 case 48 -> Records.read(Copy.class, in);
                 case 49 -> new ReadCharter();
                 case 32 -> Records.read(Examine.class, in);

@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.Channels;
@@ -79,7 +80,10 @@ public final class Desk {
             case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
             case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
-            case AdminRequest.Amend _, AdminRequest.ReadCharter _ -> askGroup(request, Charter.KEEPERS, reply);
+            case AdminRequest.Amend(Amendment amendment) ->
+                askGroup(new AdminRequest.Propose(self.charter().version(), amendment), Charter.KEEPERS, reply);
+            case AdminRequest.Propose _ -> reply.accept(new AdminReply.Refused("only a node can propose"));
+            case AdminRequest.ReadCharter _ -> askGroup(request, Charter.KEEPERS, reply);
             case AdminRequest.ListTraces _, AdminRequest.ReadTrace _ ->
                 ask(request, everyone(), answers -> AdminReply.Spans.merge(request, answers), reply);
             case AdminRequest.Sample _ -> ask(request, everyone(), _ -> new AdminReply.Done(), reply);

@@ -129,6 +129,13 @@ public final class Channels {
         }
     }
 
+    /** Asks one connected node for the version of its charter. Counting up from any {@code turn} asks each of them. */
+    public void ping(int turn) {
+        if (!open.isEmpty()) {
+            List.copyOf(open).get(turn % open.size()).send(new PeerMessage.Ping().encode(), true);
+        }
+    }
+
     /** Closes the connections of nodes that have been removed. */
     public void charterChanged() {
         for (Line line : List.copyOf(open)) {

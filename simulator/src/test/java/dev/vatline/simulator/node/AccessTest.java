@@ -151,23 +151,6 @@ class AccessTest {
     }
 
     @Test
-    void aNodeThatWasCutOffHearsOfARevocationWhenItReturns() {
-        operator.amend(new Amendment.Issue(TELLER));
-        Probe probe = Probe.client(world, "west-2", SECRET);
-        var cut = world.network()
-                .partition(
-                        List.of(world.node("west-2").host()),
-                        world.nodes().stream().map(SimulatedNode::host).toList());
-        operator.amend(new Amendment.Revoke("teller"));
-        world.run(Duration.ofSeconds(20));
-        cut.mend();
-        world.run(Duration.ofSeconds(5));
-
-        assertThat(probe.isClosed()).isTrue();
-        assertThat(probe.refusal().cause()).isEqualTo(Cause.TOKEN);
-    }
-
-    @Test
     void closesAConnectionThatSaysNothing() {
         assertThat(Probe.client(world, "east-1", World.TOKEN).refusal().message())
                 .contains("sent nothing");

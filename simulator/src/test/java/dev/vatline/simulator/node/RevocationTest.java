@@ -1,0 +1,115 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.FromNode.Cause;
+import dev.vatline.platform.wire.ToNode;
+import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A token is revoked while one node, which is no keeper, cannot be told by the keepers. */
+class RevocationTest {
+    private static final String SECRET = "a leaked secret";
+    private static final Token LEAKED = new Token("leaked", Tokens.digest(SECRET), Grant.everything("leaked"));
+
+    private final World world = World.plan().regions("east", "west", "north").start();
+    private final Operator operator = new Operator(world, "east");
+    private List<String> keepers;
+    private String stray;
+    private Probe thief;
+
+    @BeforeEach
+    void connectToTheNode() {
+        operator.amend(new Amendment.Issue(LEAKED));
+        AdminReply.Reports status = operator.status();
+        keepers = status.keepers().replicas().stream()
+                .map(node -> status.map().node(node).name())
+                .toList();
+        stray = hosts(name -> name.startsWith("west") && !keepers.contains(name))
+                .getLast()
+                .name();
+        thief = Probe.client(world, stray, SECRET);
+    }
+
+    @Test
+    void aNodeThatIsCutOffFromAllIsReportedUntilItReturns() {
+        Cut cut = cutOff(_ -> true);
+        long version = revoke();
+        world.run(Duration.ofSeconds(20));
+        assertThat(thief.isClosed()).isFalse();
+        assertThat(operator.status().nodesBehind(version)).containsExactly(stray);
+
+        cut.mend();
+        world.run(Duration.ofSeconds(5));
+        assertThat(thief.isClosed()).isTrue();
+        assertThat(thief.refusal().cause()).isEqualTo(Cause.TOKEN);
+        assertThat(operator.status().nodesBehind(version)).isEmpty();
+    }
+
+    /** It shares its kernels with the first, and has never spoken to the second. */
+    @ParameterizedTest
+    @ValueSource(strings = {"west-1", "north-1"})
+    void aNodeThatCanReachOnlyOnePeerHearsFromIt(String peer) {
+        assertThat(keepers).doesNotContain(peer);
+        cutOff(name -> !name.equals(peer));
+        world.run(Duration.ofSeconds(30));
+        thief = Probe.client(world, stray, SECRET);
+        revoke();
+        world.run(Duration.ofSeconds(15));
+
+        assertThat(thief.isClosed()).isTrue();
+        assertThat(thief.refusal().cause()).isEqualTo(Cause.TOKEN);
+    }
+
+    @Test
+    void aNodeThatHasNotHeardCannotHaveTheKeepersMakeAnotherToken() {
+        world.node(stray).crash();
+        revoke();
+        // It takes a client before its first check-in, and the keepers take its request before it has their answer.
+        world.node(stray).restart();
+        Token spare = new Token("spare", Tokens.digest("spare"), Grant.everything("leaked"));
+        Probe early = Probe.client(world, stray, SECRET);
+        assertThat(early.last()).isInstanceOf(FromNode.Welcome.class);
+        early.send(new ToNode.Administer(1, new AdminRequest.Amend(new Amendment.Issue(spare)).encode()).encode());
+        world.run(Duration.ofSeconds(5));
+
+        assertThat(early.isClosed()).isTrue();
+        assertThat(((AdminReply.Tokens) operator.ask(new AdminRequest.ListTokens())).tokens())
+                .extracting(Token::name)
+                .containsExactly("admin");
+    }
+
+    private long revoke() {
+        operator.amend(new Amendment.Revoke(LEAKED.name()));
+        return ((AdminReply.Chartered) operator.ask(new AdminRequest.ReadCharter()))
+                .charter()
+                .version();
+    }
+
+    private Cut cutOff(Predicate<String> from) {
+        return world.network().partition(hosts(stray::equals), hosts(from));
+    }
+
+    private List<Host> hosts(Predicate<String> names) {
+        return world.nodes().stream()
+                .filter(node -> names.test(node.name()))
+                .map(SimulatedNode::host)
+                .toList();
+    }
+}
