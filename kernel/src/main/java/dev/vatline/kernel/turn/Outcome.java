@@ -3,6 +3,7 @@ package dev.vatline.kernel.turn;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.bytes.MalformedException;
+import java.nio.charset.StandardCharsets;
 
 /** What a turn returns, and what a promise is resolved to. */
 public sealed interface Outcome {
@@ -58,7 +59,8 @@ public sealed interface Outcome {
         return switch (this) {
             case Data(Value value) -> value.sizeBytes();
             case Reference _ -> Long.BYTES;
-            case Failure failure -> failure.type.length() + failure.message.length() + failure.origin.length();
+            case Failure failure ->
+                (failure.type + failure.message + failure.origin).getBytes(StandardCharsets.UTF_8).length;
         };
     }
 
