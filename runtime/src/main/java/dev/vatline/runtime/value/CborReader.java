@@ -91,6 +91,21 @@ final class CborReader {
         return text;
     }
 
+    /** As {@code next} and then {@link #text}, for a name that is likely to come again. Null if the item is not a string. */
+    @Nullable
+    String nextName() {
+        int start = offset;
+        if (next() != Token.TEXT) {
+            return null;
+        }
+        String name = Label.recall(bytes, start, offset);
+        if (name == null) {
+            name = text();
+            Label.keep(name);
+        }
+        return name;
+    }
+
     private Token item() {
         int first = nextByte();
         if (first == Cbor.BREAK && remaining == UNTIL_BREAK) {

@@ -120,7 +120,7 @@ public final class RemoteType {
 
     /** Reads the rest of a list as a method's name and its arguments. */
     public Call read(ValueReader in) {
-        String name = in.nextText();
+        String name = in.nextName();
         RemoteMethod method = bySavedName.get(name);
         if (method == null) {
             throw new ValueException(

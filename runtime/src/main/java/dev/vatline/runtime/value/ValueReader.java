@@ -45,9 +45,13 @@ public final class ValueReader {
         return value(shape);
     }
 
-    public String nextText() {
-        in.next();
-        return text();
+    /** Moves to the next item of a list, and reads it as the name of a class or a method. */
+    public String nextName() {
+        String name = in.nextName();
+        if (name == null) {
+            throw mismatch("a string");
+        }
+        return name;
     }
 
     public void startList() {

@@ -80,6 +80,12 @@ public final class ValueWriter {
         value(value);
     }
 
+    /** Writes a string. */
+    public void label(Label text) {
+        count();
+        out.raw(text.encoded());
+    }
+
     public void endFields() {
         depth--;
         out.single(Cbor.BREAK);

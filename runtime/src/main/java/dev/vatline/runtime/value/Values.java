@@ -40,7 +40,7 @@ public final class Values {
         try {
             return ValueReader.read(message, null, in -> {
                 in.startList();
-                return in.nextText();
+                return in.nextName();
             });
         } catch (ValueException malformed) {
             return "?";

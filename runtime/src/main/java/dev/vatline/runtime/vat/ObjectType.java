@@ -40,8 +40,9 @@ public final class ObjectType {
     private final String savedName;
     private final Map<String, Slot> slots = new LinkedHashMap<>();
     private final Map<String, TableSlot> tables = new LinkedHashMap<>();
-    private final List<Slot> slotsInOrder;
-    private final List<TableSlot> tablesInOrder;
+    private final Slot[] slotsInOrder;
+    private final TableSlot[] tablesInOrder;
+    private final Label savedLabel;
     private final @Nullable RemoteType steps;
     private final Constructor<?> blank;
 
@@ -63,8 +64,9 @@ public final class ObjectType {
                 }
             }
         }
-        slotsInOrder = List.copyOf(slots.values());
-        tablesInOrder = List.copyOf(tables.values());
+        slotsInOrder = slots.values().toArray(Slot[]::new);
+        tablesInOrder = tables.values().toArray(TableSlot[]::new);
+        savedLabel = new Label(savedName);
         steps = stepsOf(type);
         blank = blankConstructor(type);
     }
@@ -90,11 +92,16 @@ public final class ObjectType {
         return tables;
     }
 
-    List<Slot> slotsInOrder() {
+    /** The label for a name that this class is saved under. */
+    Label label(String name) {
+        return name.equals(savedName) ? savedLabel : new Label(name);
+    }
+
+    Slot[] slotsInOrder() {
         return slotsInOrder;
     }
 
-    List<TableSlot> tablesInOrder() {
+    TableSlot[] tablesInOrder() {
         return tablesInOrder;
     }
 

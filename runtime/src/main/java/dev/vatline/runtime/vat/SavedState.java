@@ -2,6 +2,7 @@ package dev.vatline.runtime.vat;
 
 import dev.vatline.kernel.turn.Value;
 import dev.vatline.runtime.value.ItemsShape;
+import dev.vatline.runtime.value.Label;
 import dev.vatline.runtime.value.MapShape;
 import dev.vatline.runtime.value.Scalar;
 import dev.vatline.runtime.value.Scope;
@@ -10,7 +11,6 @@ import dev.vatline.runtime.value.ValueException;
 import dev.vatline.runtime.value.ValueReader;
 import dev.vatline.runtime.value.ValueWriter;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -30,7 +30,7 @@ public final class SavedState {
     /** The state of a vat's first object, which only a constructor's message can reach. */
     public static Value unborn(String className, @Nullable String interfaceName, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(className, interfaceName, out);
+            writeHeader(new Label(className), interfaceName, out);
             out.value(null);
             out.endList();
         });
@@ -38,7 +38,7 @@ public final class SavedState {
 
     static Value write(LiveObject object, Code code, Scope scope) {
         return ValueWriter.write(scope, out -> {
-            writeHeader(code.savedName(object.type()), object.chosenInterface(), out);
+            writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), out);
             out.startFields();
             for (ObjectType.Slot slot : object.type().slotsInOrder()) {
                 try {
@@ -61,7 +61,7 @@ public final class SavedState {
             if (!Objects.equals(in.nextValue(Scalar.INT), VERSION)) {
                 throw ValueException.unsupported("the object was saved by a newer version of Vatline");
             }
-            ObjectType type = ObjectType.of(code.durableClass(in.nextText()));
+            ObjectType type = ObjectType.of(code.durableClass(in.nextName()));
             LiveObject object = new LiveObject(name, type, (String) in.nextValue(Scalar.STRING));
             if (in.nextItem() && !in.isNull()) {
                 object.restore(scope);
@@ -72,11 +72,11 @@ public final class SavedState {
     }
 
     private static void readFields(ValueReader in, LiveObject object) {
-        List<ObjectType.Slot> slots = object.type().slotsInOrder();
-        boolean[] isPresent = new boolean[slots.size()];
+        ObjectType.Slot[] slots = object.type().slotsInOrder();
+        boolean[] isPresent = new boolean[slots.length];
         in.startFields();
         for (int next = 0; ; ) {
-            ObjectType.Slot likely = next < slots.size() ? slots.get(next) : null;
+            ObjectType.Slot likely = next < slots.length ? slots[next] : null;
             String name = in.nextField(likely == null ? null : likely.label());
             if (name == null) {
                 break;
@@ -126,10 +126,10 @@ public final class SavedState {
         }
     }
 
-    private static void writeHeader(String className, @Nullable String interfaceName, ValueWriter out) {
+    private static void writeHeader(Label className, @Nullable String interfaceName, ValueWriter out) {
         out.startList(4);
         out.value(VERSION);
-        out.value(className);
+        out.label(className);
         out.value(interfaceName);
     }
 

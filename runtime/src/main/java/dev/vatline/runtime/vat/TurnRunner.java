@@ -183,7 +183,7 @@ public final class TurnRunner {
             try {
                 return ValueReader.read(delivery.message(), scope, in -> {
                     in.startList();
-                    if (!in.nextText().equals(CONSTRUCTOR)) {
+                    if (!in.nextName().equals(CONSTRUCTOR)) {
                         throw ValueException.wrongType("the vat has not been constructed");
                     }
                     return new RemoteType.Call(constructor, constructor.readArguments(in));
