@@ -90,7 +90,7 @@ public final class Adoption {
             entry.handle.home = copy.home();
         } else {
             if (entry.inherit(holder, copy.past(), false)) {
-                handles.follow(entry.handle, arrived.fence);
+                handles.follow(entry.handle, arrived.fence());
             }
             handles.close(arrived, copy.ticket(), Frame.Reach.WATCH);
         }

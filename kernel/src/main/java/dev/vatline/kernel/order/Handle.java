@@ -5,6 +5,7 @@ import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.turn.Names;
 
@@ -15,8 +16,11 @@ public final class Handle {
     /** Unknown, and of no use, for a promise that had settled before it arrived. */
     int home;
 
-    /** What the next frame, and whoever is given this reference, must follow. */
-    long[] fence;
+    /** The fence, but for {@link #latest}. */
+    private long[] others;
+
+    /** The holder's own frame in the fence. It is usually all of it, and so a send stores no new array here. */
+    private long latest = Position.NONE;
 
     /** The last frame that the holder's next one must follow, but that nobody else need wait for. */
     long aside = Position.NONE;
@@ -30,7 +34,7 @@ public final class Handle {
     Handle(long name, int home, long[] fence, long weight) {
         this.name = name;
         this.home = home;
-        this.fence = fence;
+        this.others = fence;
         this.weight = weight;
     }
 
@@ -50,8 +54,40 @@ public final class Handle {
         return home;
     }
 
+    /** What the next frame, and whoever is given this reference, must follow. */
+    long[] fence() {
+        return Fence.with(others, latest);
+    }
+
+    void setFence(long[] fence) {
+        others = fence;
+        latest = Position.NONE;
+    }
+
+    /** Makes one frame the whole fence. */
+    void fenceAt(long position) {
+        if (others.length > 0) {
+            others = Fence.NONE;
+        }
+        latest = position;
+        aside = Position.NONE;
+    }
+
+    /** Forgets the positions that are known to have passed. */
+    void prune(Links links) {
+        if (others.length > 0) {
+            others = Fence.without(others, position -> links.isKnownPassed(home, position));
+        }
+        if (latest != Position.NONE && links.isKnownPassed(home, latest)) {
+            latest = Position.NONE;
+        }
+        if (aside != Position.NONE && links.isKnownPassed(home, aside)) {
+            aside = Position.NONE;
+        }
+    }
+
     void write(Encoder out) {
-        out.name(name).number(home).names(fence).number(weight).name(aside).name(refill);
+        out.name(name).number(home).names(fence()).number(weight).name(aside).name(refill);
     }
 
     static Handle read(Decoder in) {

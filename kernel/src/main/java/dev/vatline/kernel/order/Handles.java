@@ -48,11 +48,10 @@ public final class Handles {
 
     /** Takes the next position through a handle. */
     Envelope post(Handle handle, Order order) {
-        prune(handle);
-        Envelope envelope = links.post(handle.home, Fence.with(handle.fence, handle.aside), order != Order.LAZY);
+        handle.prune(links);
+        Envelope envelope = links.post(handle.home, Fence.with(handle.fence(), handle.aside), order != Order.LAZY);
         if (order == Order.FENCED) {
-            handle.fence = Fence.of(envelope.position());
-            handle.aside = Position.NONE;
+            handle.fenceAt(envelope.position());
         } else {
             handle.aside = envelope.position();
         }
@@ -73,9 +72,9 @@ public final class Handles {
 
     /** Forks an object's handle, for someone else to adopt. */
     Copy.OfObject split(Handle handle) {
-        prune(handle);
+        handle.prune(links);
         if (handle.home == self || Names.isHost(handle.name)) {
-            return mint(handle.name, handle.fence);
+            return mint(handle.name, handle.fence());
         }
         if (handle.refill == Position.NONE && handle.weight < LOW_WEIGHT) {
             handle.refill = emit(handle, Order.LAZY, new Frame.Count(handle.name, REFILL_WEIGHT));
@@ -85,7 +84,7 @@ public final class Handles {
         }
         long share = (long) Math.sqrt((double) handle.weight);
         handle.weight -= share;
-        return new Copy.OfObject(handle.name, share, handle.fence);
+        return new Copy.OfObject(handle.name, share, handle.fence());
     }
 
     /** Forks a promise's handle, for a place that will forward to it. */
@@ -106,9 +105,9 @@ public final class Handles {
 
     /** Makes a handle's next frame follow more positions. */
     void follow(Handle handle, long[] fence) {
-        handle.fence = Fence.union(handle.fence, fence);
-        prune(handle);
-        if (handle.fence.length > WIDEST_FENCE) {
+        handle.setFence(Fence.union(handle.fence(), fence));
+        handle.prune(links);
+        if (handle.fence().length > WIDEST_FENCE) {
             emit(handle, Order.FENCED, new Frame.Count(handle.name, 0));
         }
     }
@@ -131,23 +130,13 @@ public final class Handles {
         return reach == Frame.Reach.MARKER ? Order.ASIDE : Order.LAZY;
     }
 
-    /** Forgets the positions that are known to have passed. */
-    void prune(Handle handle) {
-        if (handle.fence.length > 0) {
-            handle.fence = Fence.without(handle.fence, position -> links.isKnownPassed(handle.home, position));
-        }
-        if (handle.aside != Position.NONE && links.isKnownPassed(handle.home, handle.aside)) {
-            handle.aside = Position.NONE;
-        }
-    }
-
     /** Weight that the home may not have counted yet is used only as a last resort, and then behind a fence. */
     private void takeRefill(Handle handle) {
         if (!links.isKnownPassed(handle.home, handle.refill)) {
             if (handle.weight > 1) {
                 return;
             }
-            handle.fence = Fence.with(handle.fence, handle.refill);
+            handle.setFence(Fence.with(handle.fence(), handle.refill));
             links.hurry(handle.home);
         }
         handle.weight += REFILL_WEIGHT;

@@ -118,7 +118,7 @@ public final class Retirement {
         } else if (entry.outcome == null) {
             if (handle.weight > 0) {
                 long drop = handles.drop(handle);
-                entry.lastFrame = handle.fence.length == 0 ? 0 : Position.sequence(drop);
+                entry.lastFrame = handle.fence().length == 0 ? 0 : Position.sequence(drop);
             }
             if (mayLinger && waitsFor(handle.home, entry.lastFrame, holder, entry)) {
                 return;

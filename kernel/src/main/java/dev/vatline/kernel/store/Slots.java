@@ -12,13 +12,17 @@ final class Slots<V> {
 
     /** One cached row. */
     static final class Slot<V> {
+        static final int CLEAN = -1;
+
         final long major;
         final long minor;
 
         @Nullable
         V value;
 
-        boolean isDirty;
+        /** Where it is in its table's list of changed rows, or {@link #CLEAN}. */
+        int dirtyIndex = CLEAN;
+
         boolean isStored;
         int sizeBytes;
         private boolean wasUsed;

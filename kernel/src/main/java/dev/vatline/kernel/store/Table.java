@@ -24,10 +24,12 @@ public final class Table<V> {
     private final BiConsumer<V, Encoder> writer;
     private final Function<Decoder, V> reader;
     private final Slots<V> cache = new Slots<>();
-    private final List<Slot<V>> dirty = new ArrayList<>();
+
+    /** A row that came and went leaves a null, so that flushing need not fetch it from memory again. */
+    private final List<@Nullable Slot<V>> dirty = new ArrayList<>();
 
     /** Since the last scan in this batch. Null if there has been none. */
-    private @Nullable List<Slot<V>> addedOrRemoved;
+    private @Nullable List<@Nullable Slot<V>> addedOrRemoved;
 
     private long size;
     private long cachedSize;
@@ -118,6 +120,7 @@ public final class Table<V> {
             noteAddedOrRemoved(slot);
         } else {
             cache.remove(slot);
+            dirty.set(slot.dirtyIndex, null);
         }
         return old;
     }
@@ -129,7 +132,7 @@ public final class Table<V> {
         }
         // These stay dirty: whoever has one of their values may not have finished with it.
         for (Slot<V> slot : addedOrRemoved == null ? dirty : addedOrRemoved) {
-            if (slot.isStored != (slot.value != null)) {
+            if (slot != null && slot.isStored != (slot.value != null)) {
                 write(slot);
             }
         }
@@ -160,8 +163,10 @@ public final class Table<V> {
 
     void flush(int cachedRows) {
         for (Slot<V> slot : dirty) {
-            write(slot);
-            slot.isDirty = false;
+            if (slot != null) {
+                write(slot);
+                slot.dirtyIndex = Slot.CLEAN;
+            }
         }
         dirty.clear();
         addedOrRemoved = null;
@@ -200,8 +205,8 @@ public final class Table<V> {
     }
 
     private void markDirty(Slot<V> slot) {
-        if (!slot.isDirty) {
-            slot.isDirty = true;
+        if (slot.dirtyIndex == Slot.CLEAN) {
+            slot.dirtyIndex = dirty.size();
             dirty.add(slot);
             store.noteChange();
         }
