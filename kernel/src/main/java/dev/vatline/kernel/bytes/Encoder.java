@@ -1,8 +1,11 @@
 package dev.vatline.kernel.bytes;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +14,15 @@ public final class Encoder {
     /** The most memory that an encoder holds between uses. */
     private static final int KEPT_BYTES = 256 << 10;
 
+    private static final int BORROWED_BYTES = 512;
+
+    /** An array that belongs before an offset of the buffer. */
+    private record Borrowed(int offset, byte[] bytes) {}
+
     private byte[] buffer;
     private int size;
+    private @Nullable List<Borrowed> borrowed;
+    private int borrowedBytes;
 
     public Encoder() {
         this(64);
@@ -66,8 +76,16 @@ public final class Encoder {
         return this;
     }
 
+    /** The array must not change before {@link #finish}, since a large one is copied only then. */
     public Encoder bytes(byte[] bytes) {
-        return number(bytes.length).raw(bytes, 0, bytes.length);
+        number(bytes.length);
+        if (bytes.length < BORROWED_BYTES) {
+            return raw(bytes, 0, bytes.length);
+        }
+        borrowed = borrowed == null ? new ArrayList<>() : borrowed;
+        borrowed.add(new Borrowed(size, bytes));
+        borrowedBytes = Math.addExact(borrowedBytes, bytes.length);
+        return this;
     }
 
     public Encoder text(String text) {
@@ -84,8 +102,10 @@ public final class Encoder {
 
     public <T> Encoder list(Collection<T> items, BiConsumer<T, Encoder> writer) {
         number(items.size());
-        for (T item : items) {
-            writer.accept(item, this);
+        if (!items.isEmpty()) {
+            for (T item : items) {
+                writer.accept(item, this);
+            }
         }
         return this;
     }
@@ -99,17 +119,29 @@ public final class Encoder {
     }
 
     public int size() {
-        return size;
+        return Math.addExact(size, borrowedBytes);
     }
 
     /** Returns what was written, and leaves the encoder empty for its next use. */
     public byte[] finish() {
-        byte[] written = Arrays.copyOf(buffer, size);
+        byte[] written = borrowed == null ? Arrays.copyOf(buffer, size) : joinWith(borrowed);
         size = 0;
         if (buffer.length > KEPT_BYTES) {
             buffer = new byte[KEPT_BYTES];
         }
         return written;
+    }
+
+    private byte[] joinWith(List<Borrowed> arrays) {
+        ByteBuffer joined = ByteBuffer.allocate(size());
+        int from = 0;
+        for (Borrowed array : arrays) {
+            joined.put(buffer, from, array.offset - from).put(array.bytes);
+            from = array.offset;
+        }
+        borrowed = null;
+        borrowedBytes = 0;
+        return joined.put(buffer, from, size - from).array();
     }
 
     private void reserve(int bytes) {

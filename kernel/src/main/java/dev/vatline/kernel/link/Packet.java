@@ -18,11 +18,7 @@ record Packet(long received, long passed, long acknowledged, boolean asks, boole
     private static final int VERSION = 1;
 
     byte[] encode() {
-        int sizeBytes = 64;
-        for (Bundle bundle : bundles) {
-            sizeBytes += 32 + bundle.bytes().length;
-        }
-        return new Encoder(sizeBytes)
+        return new Encoder()
                 .tag(VERSION)
                 .number(received)
                 .number(received - passed)

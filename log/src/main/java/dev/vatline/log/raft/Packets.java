@@ -85,11 +85,7 @@ public final class Packets {
     }
 
     private static Encoder encode(Append append) {
-        int bytes = 64;
-        for (Entry entry : append.entries()) {
-            bytes += Entry.OVERHEAD_BYTES + entry.length();
-        }
-        Encoder out = new Encoder(bytes).tag(VERSION << 4).number(append.term()).number(append.epoch());
+        Encoder out = start(0).number(append.term()).number(append.epoch());
         append.previous().encode(out).number(append.commitIndex()).number(append.neededAfter());
         append.entries().forEach(entry -> entry.encode(out));
         return out;

@@ -81,12 +81,7 @@ public sealed interface PeerMessage {
     record Answer(long id, byte[] reply) implements ForNode {}
 
     default byte[] encode() {
-        Encoder out = new Encoder(
-                switch (this) {
-                    case LinkPacket link -> link.packet.length + 64;
-                    case Replication replication -> replication.packet.length + 32;
-                    default -> 64;
-                });
+        Encoder out = new Encoder();
         switch (this) {
             case Hello hello -> {
                 out.tag(0).number(hello.version).number(hello.fingerprint).text(hello.cluster);
