@@ -104,14 +104,23 @@ public final class Decoder {
         return Arrays.copyOfRange(buffer, offset - length, offset);
     }
 
+    /** As {@link #bytes}, joined to the first {@code shared} bytes of another array. */
+    public byte[] bytesAfter(byte[] start, int shared) {
+        int length = length();
+        byte[] joined = Arrays.copyOf(start, shared + length);
+        System.arraycopy(buffer, offset, joined, shared, length);
+        offset += length;
+        return joined;
+    }
+
     public String text() {
         return new String(bytes(), StandardCharsets.UTF_8);
     }
 
     public <T> List<T> list(Function<Decoder, T> reader) {
         int length = length();
-        if (length == 0) {
-            return List.of();
+        if (length <= 1) {
+            return length == 0 ? List.of() : List.of(reader.apply(this));
         }
         List<T> items = new ArrayList<>(Math.min(length, 1024));
         for (int i = 0; i < length; i++) {

@@ -11,13 +11,16 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checksummed unit of a log file: the body's length, the body's checksum, a checksum of those two, and the body.
- * The second checksum also covers the frame's offset and a secret of its file, so nothing that users store can pass for
- * a frame when damage is being searched.
+ * The checksummed unit of a log file: half of the file's secret salt, the body's length, the body's checksum, a checksum
+ * of those two, and the body. The second checksum also covers the frame's offset and the whole salt. So when damage is
+ * being searched, neither what users store nor what the file held in an earlier use can pass for a frame.
  */
 final class Frames {
-    static final int HEADER_BYTES = 12;
+    static final int HEADER_BYTES = 16;
 
+    private static final int LENGTH_AT = 4;
+    private static final int BODY_CHECKSUM_AT = 8;
+    private static final int HEADER_CHECKSUM_AT = 12;
     private static final int WINDOW_BYTES = 256 << 10;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -33,17 +36,18 @@ final class Frames {
     }
 
     /** An encoder for a body, with room before it for {@link #finish}. */
-    static Encoder start(int bodyBytes) {
-        return new Encoder(HEADER_BYTES + bodyBytes).raw(new byte[HEADER_BYTES], 0, HEADER_BYTES);
+    static Encoder start() {
+        return new Encoder(256).raw(new byte[HEADER_BYTES], 0, HEADER_BYTES);
     }
 
     static byte[] finish(Encoder out, long salt, long offset) {
         byte[] frame = out.finish();
         int length = frame.length - HEADER_BYTES;
         int body = checksum(frame, HEADER_BYTES, length);
-        INT.set(frame, 0, length);
-        INT.set(frame, 4, body);
-        INT.set(frame, 8, headerChecksum(salt, offset, length, body));
+        INT.set(frame, 0, mark(salt));
+        INT.set(frame, LENGTH_AT, length);
+        INT.set(frame, BODY_CHECKSUM_AT, body);
+        INT.set(frame, HEADER_CHECKSUM_AT, headerChecksum(salt, offset, length, body));
         return frame;
     }
 
@@ -61,7 +65,7 @@ final class Frames {
             return null;
         }
         int at = load(offset, HEADER_BYTES + length);
-        boolean intact = checksum(window, at + HEADER_BYTES, length) == (int) INT.get(window, at + 4);
+        boolean intact = checksum(window, at + HEADER_BYTES, length) == (int) INT.get(window, at + BODY_CHECKSUM_AT);
         return intact ? new Decoder(window, at + HEADER_BYTES, length) : null;
     }
 
@@ -81,10 +85,12 @@ final class Frames {
             return 0;
         }
         int at = load(offset, HEADER_BYTES);
-        int length = (int) INT.get(window, at);
-        boolean intact = length > 0
+        int length = (int) INT.get(window, at + LENGTH_AT);
+        boolean intact = (int) INT.get(window, at) == mark(salt)
+                && length > 0
                 && length <= Segment.FRAME_BYTES
-                && headerChecksum(salt, offset, length, (int) INT.get(window, at + 4)) == (int) INT.get(window, at + 8);
+                && headerChecksum(salt, offset, length, (int) INT.get(window, at + BODY_CHECKSUM_AT))
+                        == (int) INT.get(window, at + HEADER_CHECKSUM_AT);
         return intact ? length : 0;
     }
 
@@ -94,6 +100,10 @@ final class Frames {
             windowOffset = offset;
         }
         return (int) (offset - windowOffset);
+    }
+
+    private static int mark(long salt) {
+        return (int) (salt >>> Integer.SIZE);
     }
 
     private static int headerChecksum(long salt, long offset, int length, int body) {

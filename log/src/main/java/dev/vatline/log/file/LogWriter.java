@@ -17,6 +17,10 @@ public final class LogWriter {
     private static final int WRITE_BYTES = 2 << 20;
     private static final int CACHED_ENTRIES = 1024;
     private static final int WAITERS = 64;
+
+    /** A checkpoint frees about this many segments at once. */
+    private static final int SPARE_SEGMENTS = 2;
+
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final int SMALL_ENTRY_BYTES = 512;
     private static final int RETAINED_ENTRIES = 1 << 20;
@@ -30,6 +34,7 @@ public final class LogWriter {
     private final RandomGenerator random;
     private final Runnable onSynced;
     private final ArrayDeque<Segment> segments;
+    private final ArrayDeque<Segment> spares = new ArrayDeque<>();
     private final ArrayDeque<Entry> unwritten = new ArrayDeque<>();
     private final ArrayDeque<Entry> cached = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -168,9 +173,18 @@ public final class LogWriter {
         }
     }
 
-    /** Follows the last entries with an empty frame, so that damage to them cannot be taken for a torn write. */
+    /**
+     * Follows the last entries with an empty frame, so that damage to them cannot be taken for a torn write. An idle log
+     * also needs no spare segments.
+     */
     public void sealIfIdle(long idleNanos) {
-        if (!isWriting && !isSealed && scope.nowNanos() - writeStartNanos >= idleNanos) {
+        if (isWriting || scope.nowNanos() - writeStartNanos < idleNanos) {
+            return;
+        }
+        while (!spares.isEmpty()) {
+            deleteSpare();
+        }
+        if (!isSealed) {
             write();
         }
     }
@@ -182,7 +196,7 @@ public final class LogWriter {
         }
     }
 
-    /** Deletes the oldest segments that hold nothing after {@code index}, while the log is longer than given. Each
+    /** Gives up the oldest segments that hold nothing after {@code index}, while the log is longer than given. Each
      * entry takes some heap, so very many small ones count as long too.
      */
     public void trim(long index, long keptBytes) {
@@ -195,7 +209,10 @@ public final class LogWriter {
                 return;
             }
             log.forgetThrough(through);
-            scope.offload(() -> delete(oldest), () -> {});
+            spares.add(oldest);
+            if (spares.size() > SPARE_SEGMENTS) {
+                deleteSpare();
+            }
         }
     }
 
@@ -203,9 +220,14 @@ public final class LogWriter {
         return isPledgeSynced && syncedIndex >= index;
     }
 
-    private void delete(Segment segment) {
-        scope.release(segment);
-        folder.delete(segment.name().toString());
+    private void deleteSpare() {
+        Segment spare = spares.remove();
+        scope.offload(
+                () -> {
+                    scope.release(spare);
+                    folder.delete(spare.name().toString());
+                },
+                () -> {});
     }
 
     private void write() {
@@ -240,7 +262,15 @@ public final class LogWriter {
         }
         Segment.Header header =
                 new Segment.Header(last.header().group(), random.nextLong(), last.bytes(), highestIndex, pledge);
-        return () -> scope.own(Segment.create(folder, last.name().next(), header));
+        Name name = last.name().next();
+        Segment spare = spares.poll();
+        if (spare == null) {
+            return () -> scope.own(Segment.create(folder, name, header));
+        }
+        return () -> {
+            scope.release(spare);
+            return scope.own(Segment.reuse(folder, spare.name(), name, header));
+        };
     }
 
     private void written(Segment segment, Segment.Write write) {

@@ -21,6 +21,9 @@ final class Segment implements AutoCloseable {
     private static final String MAGIC = "vatline log";
     private static final int VERSION = 1;
 
+    /** What a file is called while it has neither its old header nor its new one. */
+    private static final String REUSED = "reused";
+
     /** A sync that changes a file's length must commit the file system's journal too, so zeros are written ahead. */
     private static final byte[] ZEROS = new byte[256 << 10];
 
@@ -32,7 +35,7 @@ final class Segment implements AutoCloseable {
      */
     record Header(int group, long salt, long previousBytes, long highestIndex, Pledge pledge) {
         byte[] encode() {
-            Encoder out = Frames.start(64).text(MAGIC).number(VERSION).number(group);
+            Encoder out = Frames.start().text(MAGIC).number(VERSION).number(group);
             out.number(salt).number(previousBytes).number(highestIndex);
             return Frames.finish(pledge.encode(out), 0, 0);
         }
@@ -58,6 +61,22 @@ final class Segment implements AutoCloseable {
     static Segment create(Disk folder, Name name, Header header) {
         folder.replace(name.toString(), header.encode());
         return new Segment(name, folder.open(name.toString()), header);
+    }
+
+    /** As {@link #create}, over the file of a segment that is no longer needed. A sync then has no blocks to find room for. */
+    static Segment reuse(Disk folder, Name old, Name name, Header header) {
+        folder.rename(old.toString(), REUSED);
+        folder.sync();
+        try (Disk.File file = folder.open(REUSED)) {
+            byte[] first = header.encode();
+            file.write(0, first, first.length);
+            file.sync();
+        }
+        folder.rename(REUSED, name.toString());
+        folder.sync();
+        Segment segment = new Segment(name, folder.open(name.toString()), header);
+        segment.filledBytes = segment.file.size();
+        return segment;
     }
 
     /** Returns null if the header is damaged. */
@@ -113,13 +132,8 @@ final class Segment implements AutoCloseable {
     }
 
     void append(Write write) {
-        List<Entry> entries = write.entries;
-        int bodyBytes = 32;
-        for (Entry entry : entries) {
-            bodyBytes += Entry.OVERHEAD_BYTES + entry.length();
-        }
-        Encoder out = write.pledge.encode(Frames.start(bodyBytes)).number(write.commitIndex);
-        for (Entry entry : entries) {
+        Encoder out = write.pledge.encode(Frames.start()).number(write.commitIndex);
+        for (Entry entry : write.entries) {
             entry.encode(out.number(entry.index()));
             entry.place(this, (int) end + out.size() - entry.length());
         }

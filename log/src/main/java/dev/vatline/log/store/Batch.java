@@ -4,6 +4,7 @@ import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,14 @@ public final class Batch {
     private static final int INSERT = 0;
     private static final int PUT = 1;
     private static final int DELETE = 2;
+
+    /** A write's first number is its kind and, above that, how many bytes its key shares with the one before. */
+    private static final int KIND_BITS = 2;
+
+    /** More would let a small batch stand for very many bytes of keys. */
+    private static final int MOST_SHARED_BYTES = 31;
+
+    private static final byte[] NO_KEY = {};
 
     /** Hears of each write in a batch. */
     public interface Reader {
@@ -22,6 +31,7 @@ public final class Batch {
     private final int partBytes;
     private final Encoder out = new Encoder(256);
     private List<byte[]> parts = new ArrayList<>();
+    private byte[] lastKey = NO_KEY;
     private long finishedBytes;
 
     public Batch(int partBytes) {
@@ -31,9 +41,15 @@ public final class Batch {
     /** Reads a batch from all of its parts. */
     public static void read(List<byte[]> parts, Reader reader) {
         Decoder in = new Decoder(parts.size() == 1 ? parts.getFirst() : join(parts));
+        byte[] key = NO_KEY;
         while (in.remaining() > 0) {
-            int kind = in.below(DELETE + 1);
-            reader.write(in.bytes(), kind == DELETE ? null : in.bytes(), kind == INSERT);
+            int first = in.below((Math.min(key.length, MOST_SHARED_BYTES) + 1) << KIND_BITS);
+            int kind = first & ((1 << KIND_BITS) - 1);
+            if (kind > DELETE) {
+                throw Decoder.unknown("write", kind);
+            }
+            key = in.bytesAfter(key, first >> KIND_BITS);
+            reader.write(key, kind == DELETE ? null : in.bytes(), kind == INSERT);
         }
     }
 
@@ -41,7 +57,12 @@ public final class Batch {
         if (out.size() >= partBytes) {
             cut();
         }
-        out.tag(value == null ? DELETE : isInsert ? INSERT : PUT).bytes(key);
+        int differs = Arrays.mismatch(lastKey, key);
+        int shared = Math.min(differs < 0 ? key.length : differs, MOST_SHARED_BYTES);
+        lastKey = key;
+        out.tag(shared << KIND_BITS | (value == null ? DELETE : isInsert ? INSERT : PUT))
+                .number(key.length - shared)
+                .raw(key, shared, key.length - shared);
         if (value == null) {
             return;
         }
@@ -68,6 +89,7 @@ public final class Batch {
         List<byte[]> finished = parts;
         parts = new ArrayList<>(1);
         finishedBytes = 0;
+        lastKey = NO_KEY;
         return finished;
     }
 
