@@ -161,7 +161,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private static KernelOpener opener(Topology topology, ClassLoader programs) {
         VatRuntime runtime = new VatRuntime(topology, programs);
-        return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id), settings);
+        return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings);
     }
 
     private static ClassLoader loaderOf(List<Path> jars) {

@@ -1,9 +1,11 @@
 package dev.vatline.runtime;
 
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.vat.Code;
+import java.time.Duration;
 
 /** What runs vats' code in one process. Kernels on different threads can share it. */
 public final class VatRuntime {
@@ -18,7 +20,7 @@ public final class VatRuntime {
     }
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
-    public Programs programs(int kernel) {
-        return new KernelPrograms(kernel, topology, classPath, cache);
+    public Programs programs(int kernel, Settings settings) {
+        return new KernelPrograms(kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.vatline.runtime;
 
 import dev.vatline.api.Promise;
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Names;
@@ -46,8 +47,8 @@ public final class Bench implements Delivery {
     }
 
     public static Bench onClassPath() {
-        return new Bench(
-                new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader()).programs(0)::run);
+        return new Bench(new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader())
+                .programs(0, Settings.DEFAULT)::run);
     }
 
     /** For making the values that a test sends, and reading those that it gets. */

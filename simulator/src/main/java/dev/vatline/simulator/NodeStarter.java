@@ -66,7 +66,7 @@ final class NodeStarter {
         VatRuntime runtime = new VatRuntime(topology, plan.programs);
         return (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
-            return plan.opener.open(id, rows, calendar.watch(runtime.programs(id)), settings);
+            return plan.opener.open(id, rows, calendar.watch(runtime.programs(id, settings)), settings);
         };
     }
 }

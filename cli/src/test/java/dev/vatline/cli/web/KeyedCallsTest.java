@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Settings;
 import dev.vatline.runtime.value.Packed;
 import dev.vatline.runtime.value.References;
 import dev.vatline.runtime.value.Scope;
@@ -11,27 +12,39 @@ import dev.vatline.runtime.value.Values;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyedCallsTest {
-    private final World world = World.plan().start();
+    private World world;
 
-    @Test
-    void aKeyIsKeptThroughAPowerLossForADayAndThenLeavesNothing() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 24, 168})
+    void aKeyIsKeptThroughAPowerLossForItsLifetimeAndThenLeavesNothing(int hours) {
+        Settings usual = Settings.DEFAULT;
+        world = World.plan()
+                .settings(new Settings(
+                        usual.cachedRows(),
+                        usual.lazyMillis(),
+                        usual.resendMillis(),
+                        usual.sessionMillis(),
+                        usual.lastingSessionMillis(),
+                        Duration.ofHours(hours).toMillis()))
+                .start();
         Client client = world.client("east");
         client.await(client.create("log", Playground.class, Blueprint.of(Player.class, "log")));
         assertThat(add("east")).isEqualTo(1L);
 
         world.losePower();
         world.heal();
-        world.skip(Duration.ofHours(23));
+        world.skip(Duration.ofHours(hours - 1));
         assertThat(add("west")).isEqualTo(1L);
 
         world.skip(Duration.ofHours(2));
         world.settle();
         assertThat(add("east")).isEqualTo(2L);
 
-        world.skip(Duration.ofHours(25));
+        world.skip(Duration.ofHours(hours + 1));
         world.assertTablesEmpty();
     }
 

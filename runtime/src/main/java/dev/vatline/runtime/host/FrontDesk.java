@@ -33,8 +33,8 @@ public interface FrontDesk extends Remote {
     Promise<Integer> claimSession(String name);
 
     /**
-     * Sends a vat a chain of messages, each to the result of the last, unless the caller's holder has used the key in the
-     * last day. Then the result is that of the first time. It is for callers who have no session to keep their keys.
+     * Sends a vat a chain of messages, each to the result of the last, unless the caller's holder has used the key within
+     * its lifetime. Then the result is that of the first time. It is for callers who have no session to keep their keys.
      *
      * @param fingerprint of the request: a key cannot be used for two that differ
      */

@@ -7,6 +7,7 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.value.References;
 import dev.vatline.runtime.value.Values;
 import dev.vatline.runtime.vat.TurnScope;
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's hosts, as one of them sees them during a turn. */
-public record Hosts(TurnScope scope, Topology topology) {
+public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
     int ownKernel() {
         return Names.maker(scope.delivery().object());
     }

@@ -18,6 +18,7 @@ import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.runtime.vat.RowTable;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,16 +35,18 @@ public final class KernelPrograms implements Programs {
     private final Topology topology;
     private final Code classPath;
     private final ProgramCache cache;
+    private final Duration keyLifetime;
     private final Function<TurnScope, Directory> directories = this::directory;
 
     /** A copy of the host's rows, which it has this forget when it changes one. */
     private final Map<String, Installed> installed = new HashMap<>();
 
-    public KernelPrograms(int kernel, Topology topology, Code classPath, ProgramCache cache) {
+    public KernelPrograms(int kernel, Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime) {
         this.kernel = kernel;
         this.topology = topology;
         this.classPath = classPath;
         this.cache = cache;
+        this.keyLifetime = keyLifetime;
     }
 
     @Override
@@ -51,7 +54,10 @@ public final class KernelPrograms implements Programs {
         if (Names.isHost(delivery.object())) {
             TurnScope scope = new TurnScope(delivery);
             return new TurnRunner(scope, classPath)
-                    .runHost(SystemObject.class, host -> host.prepare(new Hosts(scope, topology), this), directories);
+                    .runHost(
+                            SystemObject.class,
+                            host -> host.prepare(new Hosts(scope, topology, keyLifetime), this),
+                            directories);
         }
         if (delivery.program().isEmpty()) {
             return new TurnRunner(new TurnScope(delivery), classPath).run(directories);

@@ -8,13 +8,11 @@ import dev.vatline.runtime.value.Packed;
 import dev.vatline.runtime.value.References;
 import dev.vatline.runtime.value.Scope;
 import dev.vatline.runtime.value.Values;
-import java.time.Duration;
 import java.util.List;
 
 /** One host's part of the idempotency keys that belong to no session: those that hash to it. */
 public record KeyedCalls(Table<Key, First> firsts, Scope scope) {
     public static final int KEY_CHARS = 255;
-    static final Duration LIFETIME = Duration.ofDays(1);
 
     /** Each holder of tokens has its own keys. */
     public record Key(String holder, String key) {}

@@ -66,7 +66,7 @@ public final class SystemObject extends Reception {
             KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages) {
         requireHost();
         if (!keyedCalls.containsKey(key)) {
-            after(KeyedCalls.LIFETIME).forgetKey(key);
+            after(hosts.keyLifetime()).forgetKey(key);
         }
         return new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages);
     }

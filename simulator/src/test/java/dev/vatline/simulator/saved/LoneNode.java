@@ -72,7 +72,7 @@ final class LoneNode implements AutoCloseable {
                         () -> Usage.NONE),
                 topology -> {
                     var runtime = new VatRuntime(topology, Desk.class.getClassLoader());
-                    return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id), settings);
+                    return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings);
                 },
                 bug -> {
                     throw new AssertionError("a kernel threw", bug);
