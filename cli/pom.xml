@@ -12,7 +12,7 @@
 
   <properties>
     <archive.skip>false</archive.skip>
-    <it.forks>1</it.forks>
+    <it.forks>1C</it.forks>
     <!-- The *IT tests start hundreds of JVMs, which end before the optimising compiler has earned its time. -->
     <it.compiler>-XX:TieredStopAtLevel=1</it.compiler>
   </properties>
@@ -96,6 +96,11 @@
               <formats>
                 <format>tar.gz</format>
               </formats>
+              <!-- Unpacked by root, the files would otherwise belong to whoever has the builder's user id there. -->
+              <overrideUid>0</overrideUid>
+              <overrideGid>0</overrideGid>
+              <overrideUserName>root</overrideUserName>
+              <overrideGroupName>root</overrideGroupName>
               <tarLongFileMode>posix</tarLongFileMode>
               <finalName>vatline-${project.version}</finalName>
             </configuration>

@@ -8,19 +8,24 @@
     </file>
     <file>
       <source>../cluster/src/main/resources/dev/vatline/cluster/node.options</source>
+      <fileMode>0644</fileMode>
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
       <source>../LICENSE</source>
+      <fileMode>0644</fileMode>
     </file>
     <file>
       <source>src/dist/vatline.service</source>
+      <fileMode>0644</fileMode>
     </file>
   </files>
   <fileSets>
     <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
+      <fileMode>0644</fileMode>
+      <directoryMode>0755</directoryMode>
       <includes>
         <include>README.md</include>
         <include>docs/**</include>
@@ -31,6 +36,7 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <scope>runtime</scope>
+      <fileMode>0644</fileMode>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -20,8 +20,8 @@ final class NodeJvm {
     /** The C library would keep a pool of memory for nearly every thread. */
     static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2");
 
-    private static final Pattern CACHE_OPTIONS =
-            Pattern.compile("-XX:(AOTCache=|\\+UnlockDiagnosticVMOptions|ArchiveRelocationMode=)|-Xlog:aot");
+    private static final Pattern INHERITED_OPTIONS = Pattern.compile(
+            "-XX:(AOTCache=|\\+UnlockDiagnosticVMOptions|ArchiveRelocationMode=|TieredStopAtLevel=)|-Xlog:aot");
 
     private NodeJvm() {}
 
@@ -36,8 +36,9 @@ final class NodeJvm {
                 "-Xmx" + plan.heapMebibytes() + "m"));
         options.addAll(optionsOfEveryNode());
         // The launcher gives this JVM its ahead-of-time cache, which fits any JVM with the same class path.
+        // A JVM that was told to spend less on compiling, as the tests' are, wants the same of its nodes.
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-                .filter(option -> CACHE_OPTIONS.matcher(option).lookingAt())
+                .filter(option -> INHERITED_OPTIONS.matcher(option).lookingAt())
                 .forEach(options::add);
         options.addAll(plan.javaOptions());
         options.addAll(List.of("-cp", classPath(plan)));

@@ -2,10 +2,13 @@ package dev.vatline.cluster;
 
 import dev.vatline.platform.Address;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -18,13 +21,16 @@ final class Ports {
     private static final int LOWEST = 12_000;
     private static final int COUNT = 20_000;
 
+    /** Each holds the UDP port of the same number, so that a cluster that is set up at the same time picks others. */
+    private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
+
     private Ports() {}
 
     static List<Address> free(int wanted) {
         int start = ThreadLocalRandom.current().nextInt(COUNT);
         List<Address> found = IntStream.range(0, COUNT)
                 .mapToObj(step -> new Address(HOST, LOWEST + (start + step) % COUNT))
-                .filter(Ports::isFree)
+                .filter(address -> isFree(address) && claim(address))
                 .limit(wanted)
                 .toList();
         if (found.size() < wanted) {
@@ -47,6 +53,14 @@ final class Ports {
             socket.bind(new InetSocketAddress(address.host(), address.port()));
             return true;
         } catch (IOException taken) {
+            return false;
+        }
+    }
+
+    private static boolean claim(Address address) {
+        try {
+            return CLAIMS.add(new DatagramSocket(new InetSocketAddress(address.host(), address.port())));
+        } catch (IOException claimed) {
             return false;
         }
     }
