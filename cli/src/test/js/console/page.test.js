@@ -43,7 +43,7 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
   assert.deepEqual(await page.locator(".region strong").allTextContents(), ["eu", "us", "asia"]);
 
   await page.getByRole("button", { name: "Trace the next requests" }).click();
-  await page.locator("#traces option").nth(5).waitFor({ state: "attached" });
+  await page.locator("#traces option").nth(9).waitFor({ state: "attached" });
   await page.getByLabel("Recent traces").selectOption({ index: 1 });
   await page.locator(".timeline").waitFor();
 
@@ -85,7 +85,8 @@ test("it stays usable at 600 nodes", async (t) => {
   assert.ok(JSON.stringify(readings[0]).length < 400_000);
   const page = await openConsole(t);
   let asked = 0;
-  await page.route("**/api/overview", (route) => route.fulfill({ json: readings[Math.min(asked++, 1)] }));
+  let latest = 1;
+  await page.route("**/api/overview", (route) => route.fulfill({ json: readings[Math.min(asked++, latest)] }));
   await signIn(page);
   await page.getByText("598 of 600 nodes up").waitFor();
   await page.locator(".tile", { hasText: "Turns a second179,192" }).waitFor();
@@ -105,6 +106,21 @@ test("it stays usable at 600 nodes", async (t) => {
   assert.deepEqual(await names(), ["us-7"]);
   await page.getByLabel("Filter nodes").fill("down");
   assert.deepEqual(await names(), ["eu-78", "asia-32"]);
+
+  await page.getByLabel("Filter nodes").fill("1.1");
+  await page.getByText("199 of 600").waitFor();
+
+  await page.getByLabel("Filter nodes").fill("");
+  await page.getByRole("button", { name: "Show fewer" }).click();
+
+  latest = 2;
+  await page.getByText("399 of 600 nodes up").waitFor();
+  assert.deepEqual(await page.locator("#problems li").allTextContents(), [
+    "eu-78 does not answer at localhost:78",
+    "200 nodes in asia do not answer: asia-1, asia-2, asia-3, asia-4, asia-5 and more",
+    "201 kernels have no leader: 77, 400, 401, 402, 403 and more",
+  ]);
+  await photograph(page, "console-600-outage");
 
   await page.setViewportSize({ width: 390, height: 800 });
   await page.emulateMedia({ colorScheme: "dark" });

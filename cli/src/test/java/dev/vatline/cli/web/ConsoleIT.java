@@ -3,6 +3,7 @@ package dev.vatline.cli.web;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
@@ -18,6 +19,7 @@ import io.opentelemetry.proto.trace.v1.Status;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -45,6 +48,7 @@ class ConsoleIT {
             List.of("boston", "tokyo", "chicago", "seoul", "denver", "taipei", "miami", "manila", "austin", "mumbai");
     private static final String TRACE = "4bf92f3577b34da6a3ce929d0e0e4736";
     private static final String CALLER_SPAN = "00f067aa0ba902b7";
+    private static final List<Span> SPANS = new ArrayList<>();
 
     private static Collector collector;
     private static LocalCluster cluster;
@@ -90,15 +94,11 @@ class ConsoleIT {
         while (byParent.size() <= ROUTE.size()) {
             ResourceSpans post = collector.received.take();
             regions.add(attribute(post.getResource().getAttributesList(), "cloud.region"));
-            post.getScopeSpans(0)
-                    .getSpansList()
-                    .forEach(span -> byParent.put(hex(span.getParentSpanId().toByteArray()), span));
+            post.getScopeSpans(0).getSpansList().forEach(span -> byParent.put(hex(span.getParentSpanId()), span));
         }
 
         List<Span> chain = Stream.iterate(
-                        byParent.get(CALLER_SPAN),
-                        Objects::nonNull,
-                        span -> byParent.get(hex(span.getSpanId().toByteArray())))
+                        byParent.get(CALLER_SPAN), Objects::nonNull, span -> byParent.get(hex(span.getSpanId())))
                 .toList();
         assertThat(regions).containsExactlyInAnyOrder("eu", "us", "asia");
         assertThat(chain).extracting(Span::getName).startsWith("request", "via").endsWith("via", "account");
@@ -106,37 +106,67 @@ class ConsoleIT {
                 .isEqualTo(ROUTE);
         assertThat(chain.getLast().getStatus().getCode()).isEqualTo(Status.StatusCode.STATUS_CODE_ERROR);
         assertThat(chain).allSatisfy(span -> {
-            assertThat(hex(span.getTraceId().toByteArray())).isEqualTo(TRACE);
+            assertThat(hex(span.getTraceId())).isEqualTo(TRACE);
             assertThat(span.getUnknownFields().asMap()).isEmpty();
             assertThat(span.getStartTimeUnixNano()).isBetween(TimeUnit.DAYS.toNanos(20_000), span.getEndTimeUnixNano());
         });
     }
 
-    /** From here on the collector is dead. */
     @Test
     @Order(2)
+    void aTraceparentAtTheWebPortBecomesTheParentOfExportedSpans() throws Exception {
+        Scripts.run(cluster, "console/traceparent.test.js");
+
+        for (String digit : List.of("a", "b", "c", "d")) {
+            Span last = exported(span -> hex(span.getTraceId()).equals(digit.repeat(32))
+                    && span.getName().equals("referrals"));
+            assertThat(attribute(last.getAttributesList(), "vatline.vat")).isEqualTo("tokyo");
+            Span request = exported(span -> span.getSpanId().equals(last.getParentSpanId()));
+            while (!hex(request.getParentSpanId()).equals(digit.repeat(16))) {
+                ByteString parent = request.getParentSpanId();
+                request = exported(span -> span.getSpanId().equals(parent));
+            }
+            assertThat(request.getName()).isEqualTo("request");
+            assertThat(request.getTraceId()).isEqualTo(last.getTraceId());
+        }
+        assertThat(SPANS).noneMatch(span -> hex(span.getTraceId()).matches("e+|0+"));
+    }
+
+    /** From here on the collector is dead. */
+    @Test
+    @Order(3)
     void theConsoleWorksInABrowser() throws Exception {
         collector.close();
         Files.writeString(
                 Path.of("target/made-up-cluster.json"),
                 new JsonMapper()
-                        .writeValueAsString(
-                                List.of(Overview.of(MadeUpCluster.after(10)), Overview.of(MadeUpCluster.after(12)))));
+                        .writeValueAsString(List.of(
+                                Overview.of(MadeUpCluster.after(10)),
+                                Overview.of(MadeUpCluster.after(12)),
+                                Overview.of(MadeUpCluster.withoutAsia(14)))));
         Scripts.runWithBrowser(cluster, "console/page.test.js");
     }
 
     @Test
-    @Order(3)
+    @Order(4)
     void metricsAndProbesFollowTheCluster() throws Exception {
         Scripts.run(cluster, "console/metrics.test.js");
     }
 
     @Test
-    @Order(4)
+    @Order(5)
     void aNodeWithoutItsPeersIsAliveButNotReady() throws Exception {
         cluster.node("asia-1").kill();
         cluster.node("asia-2").kill();
         Scripts.runWithBrowser(cluster, "console/outage.test.js");
+    }
+
+    /** Waits until the collector has such a span. */
+    private static Span exported(Predicate<Span> isWanted) throws InterruptedException {
+        while (SPANS.stream().noneMatch(isWanted)) {
+            SPANS.addAll(collector.received.take().getScopeSpans(0).getSpansList());
+        }
+        return SPANS.stream().filter(isWanted).findFirst().orElseThrow();
     }
 
     private static Bank route(Bank first) {
@@ -156,7 +186,7 @@ class ConsoleIT {
                 .getStringValue();
     }
 
-    private static String hex(byte[] bytes) {
-        return HexFormat.of().formatHex(bytes);
+    private static String hex(ByteString bytes) {
+        return HexFormat.of().formatHex(bytes.toByteArray());
     }
 }

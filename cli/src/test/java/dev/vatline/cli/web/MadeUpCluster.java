@@ -50,6 +50,16 @@ final class MadeUpCluster {
                         .toList());
     }
 
+    static AdminReply.Reports withoutAsia(long seconds) {
+        AdminReply.Reports all = after(seconds);
+        return new AdminReply.Reports(
+                all.map(),
+                all.keepers(),
+                all.nodes().stream()
+                        .filter(node -> !region(node.node()).equals("asia"))
+                        .toList());
+    }
+
     private static NodeReport report(int id, long seconds) {
         List<Long> commits = new ArrayList<>(Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 0L));
         commits.set(4, 100 * seconds);

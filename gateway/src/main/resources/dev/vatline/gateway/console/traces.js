@@ -13,12 +13,15 @@ export function setUpTraces() {
     open(/[0-9a-f]{32}/i.exec(text)?.[0] ?? encodeURIComponent(text));
   });
   find("#sample").addEventListener("click", async () => {
+    history.replaceState(null, "", location.pathname);
     const text = await ask("sample", "POST").then(
       () => "The nodes will trace the next few requests that come within a minute. They appear in the list above.",
       describe,
     );
-    history.replaceState(null, "", location.pathname);
-    find("#trace").replaceChildren(note(text));
+    // A trace may have been chosen while a silent node held up the answer.
+    if (location.hash === "") {
+      find("#trace").replaceChildren(note(text));
+    }
   });
 }
 

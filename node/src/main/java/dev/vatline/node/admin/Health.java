@@ -9,16 +9,21 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the nodes' reports mean for the cluster. */
 public final class Health {
     /** A group's leader, and what it says. */
     public record Lead(int node, ReplicaReport report) {}
+
+    /** More of one trouble than this share a line, so that a lost region does not bury everything else. */
+    private static final int MOST_NAMED = 5;
 
     private final AdminReply.Reports reports;
     private final ClusterMap map;
@@ -76,14 +81,14 @@ public final class Health {
     /** All that is wrong or unfinished, in words. When there is nothing, any one node may be stopped. */
     public List<String> problems() {
         List<String> problems = new ArrayList<>();
+        addSilentNodes(problems);
+        addLeaderlessGroups(problems);
         for (Member node : map.nodes()) {
             NodeReport report = node(node.id());
             if (node.standing() == Standing.DRAINING) {
                 problems.add(node.name() + " is being drained");
             }
-            if (node.standing() != Standing.REMOVED && report == null) {
-                problems.add(node.name() + " does not answer at " + node.address());
-            } else if (report != null && report.mapVersion() != map.version()) {
+            if (report != null && report.mapVersion() != map.version()) {
                 problems.add("%s has version %d of the map, not %d"
                         .formatted(node.name(), report.mapVersion(), map.version()));
             }
@@ -93,12 +98,44 @@ public final class Health {
         return problems;
     }
 
+    private void addSilentNodes(List<String> problems) {
+        Map<String, List<Member>> byRegion = map.nodes().stream()
+                .filter(node -> node.standing() != Standing.REMOVED && node(node.id()) == null)
+                .collect(Collectors.groupingBy(Member::region, LinkedHashMap::new, Collectors.toList()));
+        byRegion.forEach((region, silent) -> {
+            if (silent.size() > MOST_NAMED) {
+                problems.add("%d nodes in %s do not answer: %s"
+                        .formatted(
+                                silent.size(), region, firstOf(silent.stream().map(Member::name))));
+            } else {
+                silent.forEach(node -> problems.add(node.name() + " does not answer at " + node.address()));
+            }
+        });
+    }
+
+    private void addLeaderlessGroups(List<String> problems) {
+        int keepers = reports.keepers().kernel();
+        if (lead(keepers) == null) {
+            problems.add(Charter.show(keepers) + " has no leader");
+        }
+        List<Integer> leaderless = map.kernels().stream()
+                .map(Seat::kernel)
+                .filter(kernel -> lead(kernel) == null)
+                .toList();
+        if (leaderless.size() > MOST_NAMED) {
+            problems.add("%d kernels have no leader: %s".formatted(leaderless.size(), firstOf(leaderless.stream())));
+        } else {
+            leaderless.forEach(kernel -> problems.add(Charter.show(kernel) + " has no leader"));
+        }
+    }
+
+    private static String firstOf(Stream<?> many) {
+        return many.limit(MOST_NAMED).map(String::valueOf).collect(Collectors.joining(", ", "", " and more"));
+    }
+
     private void addProblems(Seat seat, List<String> problems) {
         String group = Charter.show(seat.kernel());
         Lead lead = lead(seat.kernel());
-        if (lead == null) {
-            problems.add(group + " has no leader");
-        }
         if (!seat.leaving().isEmpty()) {
             problems.add("%s is moving from %s to %s".formatted(group, names(seat.leaving()), names(seat.replicas())));
         }

@@ -36,8 +36,10 @@ public final class Recorder implements Observer {
     }
 
     @Override
-    public @Nullable Trace requested(String session, @Nullable Trace given) {
+    public @Nullable Trace requested(String session, @Nullable Trace offered) {
         batch.requests++;
+        // W3C has a trace id of zeros ignored, and collectors refuse it.
+        Trace given = offered == null || (offered.traceHigh() | offered.traceLow()) == 0 ? null : offered;
         Trace trace = given == null ? tracer.sample() : given;
         Batch.Draft draft = trace == null ? null : open(trace);
         if (draft == null) {
