@@ -59,7 +59,7 @@ public record ReplicaReport(
                 .text(problem);
         out.list(awaited, (node, to) -> to.number(node)).list(lagging, (node, to) -> to.number(node));
         out.number(commitIndex).number(logBytes).number(commits).number(syncs);
-        out.optional(census, ReplicaReport::writeCensus);
+        out.optional(census, Records::write);
     }
 
     static ReplicaReport read(Decoder in) {
@@ -76,32 +76,6 @@ public record ReplicaReport(
                 in.number(),
                 in.number(),
                 in.number(),
-                in.optional(ReplicaReport::readCensus));
-    }
-
-    private static void writeCensus(Census census, Encoder out) {
-        out.number(census.vats()).number(census.sessions()).number(census.objects());
-        out.number(census.places()).number(census.promiseHandles()).number(census.settledPromises());
-        out.number(census.objectHandles()).number(census.tickets()).number(census.seams());
-        out.number(census.continuations()).number(census.heldFrames()).number(census.unacknowledgedFrames());
-        out.number(census.failures()).number(census.anomalies());
-    }
-
-    private static Census readCensus(Decoder in) {
-        return new Census(
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number(),
-                in.number());
+                in.optional(from -> Records.read(Census.class, from)));
     }
 }
