@@ -19,8 +19,12 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Scanner;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.Timer;
 import java.util.UUID;
@@ -54,7 +58,21 @@ class ArchitectureTest {
             """;
 
     private static final Set<String> IMPURE_METHODS = Set.of(
-            "now", "random", "shuffle", "parallel", "parallelStream", "parallelSort", "wait", "notify", "notifyAll");
+            "getBoolean",
+            "getInteger",
+            "getDefault",
+            "systemDefault",
+            "printStackTrace",
+            "getResourceAsStream",
+            "now",
+            "random",
+            "shuffle",
+            "parallel",
+            "parallelStream",
+            "parallelSort",
+            "wait",
+            "notify",
+            "notifyAll");
 
     @Test
     void eachModuleUsesOnlyThoseBelowIt() {
@@ -72,7 +90,6 @@ class ArchitectureTest {
                     .dependOnClassesThat(resideInAPackage("dev.vatline..")
                             .and(resideInAnyPackage(packages.toArray(String[]::new))
                                     .negate()))
-                    .allowEmptyShould(true)
                     .check(PRODUCT);
         }
         classes().should().resideInAnyPackage(listed.toArray(String[]::new)).check(PRODUCT);
@@ -122,14 +139,17 @@ class ArchitectureTest {
                                 "java.util",
                                 "java.util.function",
                                 "java.util.stream",
-                                "org.jspecify..",
-                                "org.agrona.collections",
-                                "it.unimi.dsi.fastutil.."),
+                                "org.jspecify.."),
                 noClasses()
                         .that()
                         .resideInAPackage(module)
                         .should()
                         .dependOnClassesThat(belongToAnyOf(
+                                IO.class,
+                                Scanner.class,
+                                ServiceLoader.class,
+                                Date.class,
+                                Calendar.class,
                                 Thread.class,
                                 ThreadLocal.class,
                                 Timer.class,

@@ -5,9 +5,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A Markdown page of this repository. */
-record Page(Path file) {
+public record Page(Path file) {
     /** Tests run in the module's folder. */
     static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
 
@@ -16,6 +17,16 @@ record Page(Path file) {
 
     /** One fenced block. */
     record Block(String language, String text) {}
+
+    /** The README and every page of docs. */
+    public static List<Page> manual() throws IOException {
+        try (Stream<Path> docs = Files.list(REPOSITORY.resolve("docs"))) {
+            return Stream.concat(Stream.of(REPOSITORY.resolve("README.md")), docs.sorted())
+                    .filter(file -> file.toString().endsWith(".md"))
+                    .map(Page::new)
+                    .toList();
+        }
+    }
 
     List<Block> blocks() throws IOException {
         return BLOCK.matcher(Files.readString(file))

@@ -2,15 +2,20 @@ package dev.vatline.cli.docs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.config.ConfigFile;
+import dev.vatline.node.config.NodeConfig;
+import dev.vatline.platform.tls.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -42,21 +47,31 @@ class SamplesTest {
         }
     }
 
-    static Stream<Path> pages() throws IOException {
-        return Stream.concat(
-                Stream.of(Page.REPOSITORY.resolve("README.md")),
-                find(Page.REPOSITORY.resolve("docs"), ".*\\.md").stream());
-    }
-
     @ParameterizedTest
-    @MethodSource("pages")
-    void everySampleIsCompiled(Path page) throws IOException {
-        assertThat(new Page(page).blocks())
+    @MethodSource("dev.vatline.cli.docs.Page#manual")
+    void everySampleIsCompiled(Page page) throws IOException {
+        assertThat(page.blocks())
                 .filteredOn(block -> block.language().equals("java") && !isCompiled(block.text()))
                 .as(
                         "samples in %s that are in no source file (if it has no home, add it to a *SamplesTest in examples)",
                         page)
                 .isEmpty();
+    }
+
+    /** Each later sample adds its tables to the first, which is a whole file. */
+    @Test
+    void theSamplesOfConfigurationAreValid(@TempDir Path folder) throws IOException {
+        Path secrets = folder.resolve("secrets");
+        Authority.create(secrets, Instant.now()).issue("eu-1", List.of(), secrets, Instant.now());
+        StringBuilder toml = new StringBuilder();
+        for (Page page : Page.manual()) {
+            page.blocks().stream()
+                    .filter(block -> block.language().equals("toml"))
+                    .forEach(block -> toml.append(block.text()));
+        }
+        NodeConfig config = ConfigFile.read(Files.writeString(folder.resolve("eu-1.toml"), toml));
+        assertThat(config.readTls().nodeName()).isEqualTo("eu-1");
+        assertThat(config.tracing().oneIn()).isPositive();
     }
 
     @Test
