@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
 import { RpcStub, RpcTarget } from "capnweb";
 import { batch, connect, failure, openSocket, Recorder, range, session, token, until, webs } from "./cluster.js";
@@ -259,8 +260,13 @@ test("a message that breaks the protocol ends its session with the reason", asyn
   ];
   for (const message of messages) {
     const socket = openSocket();
-    socket.onopen = () => socket.send(message);
-    const answer = await new Promise((resolve) => socket.addEventListener("message", (event) => resolve(event.data)));
-    assert.match(answer, /^\["abort",.*BadMessage/);
+    const flow = /** @type {import("ws").WebSocket} */ (/** @type {unknown} */ (socket));
+    const answer = new Promise((resolve) => socket.addEventListener("message", (event) => resolve(event.data)));
+    await once(flow, "open");
+    // A connection that is reset while its caller is still sending can lose the reason.
+    flow.pause();
+    assert.ifError(await new Promise((resolve) => flow.send(message, resolve)));
+    flow.resume();
+    assert.match(await answer, /^\["abort",.*BadMessage/);
   }
 });

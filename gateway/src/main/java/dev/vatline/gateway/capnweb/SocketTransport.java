@@ -10,10 +10,12 @@ import dev.vatline.platform.netty.NettyLoop;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
@@ -37,7 +39,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     private static final int PING_SECONDS = 20;
     private static final int SILENT_SECONDS = 60;
 
-    /** After the socket has closed, the calls that came get this long to be sent. */
+    /** After the socket has closed, the calls that came get this long to be sent. A caller gets as long to hang up. */
     private static final int LINGER_SECONDS = 30;
 
     private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(256 << 10, 1 << 20);
@@ -83,7 +85,8 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
             when socket.isWritable() ->
                 write(new PongWebSocketFrame(frame.content().retain()));
             case PingWebSocketFrame _, PongWebSocketFrame _ -> {}
-            case CloseWebSocketFrame _ -> hangUp(WebSocketCloseStatus.NORMAL_CLOSURE, "");
+            case CloseWebSocketFrame _ ->
+                hangUp(WebSocketCloseStatus.NORMAL_CLOSURE, "").addListener(ChannelFutureListener.CLOSE);
             default -> conversation().abort(Problems.unknown("BadMessage", "a message must be text, and not binary"));
         }
     }
@@ -154,15 +157,34 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
 
     @Override
     public void end(Failure reason) {
-        hangUp(WebSocketCloseStatus.POLICY_VIOLATION, reason.type());
+        hangUp(WebSocketCloseStatus.POLICY_VIOLATION, reason.type()).addListener(written -> {
+            if (written.isSuccess()) {
+                discardTheRest();
+            }
+        });
         finish();
     }
 
-    private void hangUp(WebSocketCloseStatus status, String reason) {
+    private ChannelFuture hangUp(WebSocketCloseStatus status, String reason) {
         conversation().mute();
-        socket.writeAndFlush(new CloseWebSocketFrame(status, reason)).addListener(ChannelFutureListener.CLOSE);
-        Loop.Timer unflushed = loop.schedule(5 * TICK_NANOS, socket::close);
-        socket.closeFuture().addListener(_ -> unflushed.cancel());
+        Loop.Timer deadline = loop.schedule(LINGER_SECONDS * TICK_NANOS, socket::close);
+        socket.closeFuture().addListener(_ -> deadline.cancel());
+        return socket.writeAndFlush(new CloseWebSocketFrame(status, reason));
+    }
+
+    /** Closing with input unread would reset the connection, and a caller who is still sending would lose the reason. */
+    private void discardTheRest() {
+        socket.pipeline().addFirst(new SimpleChannelInboundHandler<Object>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, Object dropped) {}
+
+            @Override
+            public void channelReadComplete(ChannelHandlerContext context) {
+                context.read();
+            }
+        });
+        socket.pipeline().firstContext().read();
+        ((DuplexChannel) socket).shutdownOutput();
     }
 
     private void finish() {
