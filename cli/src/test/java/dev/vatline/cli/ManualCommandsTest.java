@@ -17,6 +17,10 @@ import picocli.CommandLine;
 class ManualCommandsTest {
     private static final Pattern COMMAND = Pattern.compile("(?m)(?:^|[`(]|[$&] |[.]/)vatline ([a-z][^`#&;|)\\n]*)");
     private static final Set<String> OF_THE_LAUNCHER = Set.of("test", "audit", "release");
+
+    /** The first is a file's magic words, and the second takes a whole command. */
+    private static final Set<String> UNCHECKED = Set.of("log", "real-loss");
+
     private static final CommandLine VATLINE = Main.commandLine();
 
     @ParameterizedTest
@@ -41,6 +45,9 @@ class ManualCommandsTest {
 
     private static boolean exists(String line) {
         List<String> words = List.of(line.split("[ =\\[\\]]+", 0));
+        if (UNCHECKED.contains(words.getFirst())) {
+            return true;
+        }
         if (!VATLINE.getSubcommands().containsKey(words.getFirst())) {
             return OF_THE_LAUNCHER.contains(words.getFirst());
         }
