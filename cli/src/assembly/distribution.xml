@@ -19,6 +19,10 @@
       <source>src/dist/vatline.service</source>
       <fileMode>0644</fileMode>
     </file>
+    <file>
+      <source>src/dist/alerts.yml</source>
+      <fileMode>0644</fileMode>
+    </file>
   </files>
   <fileSets>
     <fileSet>

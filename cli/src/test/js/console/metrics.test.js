@@ -57,6 +57,16 @@ test("counters and tables follow the work", async (t) => {
   assert.ok((await total("vatline_spans_exported_total")) >= 11);
 });
 
+test("the alerts name only metrics that exist", async () => {
+  const page = await (await get(webs[3], "/metrics")).text();
+  const names = readFileSync("../../dist/alerts.yml", "utf8").match(/vatline_\w+/g) ?? [];
+  assert.ok(names.length > 0);
+  assert.deepEqual(
+    names.filter((name) => !page.includes(`\n${name}{`)),
+    [],
+  );
+});
+
 const hasPromtool = !spawnSync("promtool", ["--version"]).error;
 
 test("promtool finds nothing wrong", { skip: !hasPromtool && "it is not installed" }, async () => {

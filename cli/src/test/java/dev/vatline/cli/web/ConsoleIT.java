@@ -11,6 +11,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
 import dev.vatline.gateway.console.Overview;
+import dev.vatline.node.telemetry.Version;
 import dev.vatline.platform.inject.Conditions;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.trace.v1.ResourceSpans;
@@ -94,6 +95,8 @@ class ConsoleIT {
         while (byParent.size() <= ROUTE.size()) {
             ResourceSpans post = collector.received.take();
             regions.add(attribute(post.getResource().getAttributesList(), "cloud.region"));
+            assertThat(attribute(post.getResource().getAttributesList(), "service.version"))
+                    .isEqualTo(Version.NAME);
             post.getScopeSpans(0).getSpansList().forEach(span -> byParent.put(hex(span.getParentSpanId()), span));
         }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
@@ -44,7 +45,8 @@ public final class Exporter implements AutoCloseable {
     private Exporter(URI collector, @Nullable String authorization, Map<String, String> resource) {
         this.collector = collector;
         this.authorization = authorization;
-        this.resource = resource;
+        this.resource = new TreeMap<>(resource);
+        this.resource.put("service.version", Version.NAME);
     }
 
     /** Starts the thread. The resource is the attributes that say which node this is. */

@@ -1,0 +1,31 @@
+# Prometheus rules for a cluster that is scraped as the job "vatline". See docs/monitoring.md.
+groups:
+  - name: vatline
+    rules:
+      - alert: VatlineNodeDown
+        expr: up{job="vatline"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not answer." }
+      - alert: VatlineKernelHasNoLeader
+        # When all of a kernel's nodes are down, its series end and are not zero.
+        expr: >-
+          group by (job, kernel) (last_over_time(vatline_replica_serving[1h]))
+          unless on (job, kernel) (vatline_replica_serving == 1)
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "Kernel {{ $labels.kernel }} has no leader. Run vatline status." }
+      - alert: VatlineReplicaBehind
+        expr: vatline_replica_lagging_followers > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "One more failure would stop kernel {{ $labels.kernel }}." }
+      - alert: VatlineConnectionOverloaded
+        expr: vatline_overloaded_connections > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "A sender on {{ $labels.instance }} is {{ $labels.state }}. Run vatline vats --by backlog." }
+      - alert: VatlineUnobservedFailures
+        expr: vatline_table_entries{table="failures"} > 0
+        labels: { severity: warning }
+        annotations: { summary: "Kernel {{ $labels.kernel }} has failures that nobody saw. Run vatline failures." }
