@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.frame.Steps;
 import java.time.Duration;
 
 /**
@@ -11,6 +12,7 @@ import java.time.Duration;
  * @param sessionMillis how long a session without a name outlives its connection
  * @param lastingSessionMillis how long a named session outlives its connection
  * @param idempotencyMillis how long an idempotency key is remembered
+ * @param convoyMessages how many messages of a pipeline travel together with its work. Only tests change it.
  */
 public record Settings(
         int cachedRows,
@@ -19,7 +21,8 @@ public record Settings(
         long sessionMillis,
         long lastingSessionMillis,
         long idempotencyMillis,
-        Caps caps) {
+        Caps caps,
+        int convoyMessages) {
     public static final Settings DEFAULT = new Settings(
             32_768,
             100,
@@ -43,11 +46,31 @@ public record Settings(
                 sessionMillis,
                 lastingSessionMillis,
                 idempotencyMillis,
-                Caps.DEFAULT);
+                Caps.DEFAULT,
+                Steps.MOST_MESSAGES);
     }
 
     public Settings with(Caps newCaps) {
         return new Settings(
-                cachedRows, lazyMillis, resendMillis, sessionMillis, lastingSessionMillis, idempotencyMillis, newCaps);
+                cachedRows,
+                lazyMillis,
+                resendMillis,
+                sessionMillis,
+                lastingSessionMillis,
+                idempotencyMillis,
+                newCaps,
+                convoyMessages);
+    }
+
+    public Settings withConvoyMessages(int most) {
+        return new Settings(
+                cachedRows,
+                lazyMillis,
+                resendMillis,
+                sessionMillis,
+                lastingSessionMillis,
+                idempotencyMillis,
+                caps,
+                most);
     }
 }

@@ -11,17 +11,24 @@ public sealed interface Resolution permits Answer, Resolution.Onward {
      *
      * @param hold the position of the frame that added one to its count, for the place that will forward to it
      */
-    record Onward(long promise, int home, long hold) implements Resolution {}
+    record Onward(long promise, int home, long hold) implements Resolution {
+        public void writeFields(Encoder out) {
+            out.name(promise).number(home).name(hold);
+        }
+
+        public static Onward readFields(Decoder in) {
+            return new Onward(in.name(), in.below(Names.MAX_KERNELS), in.name());
+        }
+    }
 
     default void write(Encoder out) {
         switch (this) {
             case Answer answer -> answer.writeFields(out.flag(true));
-            case Onward onward ->
-                out.flag(false).name(onward.promise).number(onward.home).name(onward.hold);
+            case Onward onward -> onward.writeFields(out.flag(false));
         }
     }
 
     static Resolution read(Decoder in) {
-        return in.flag() ? Answer.readFields(in) : new Onward(in.name(), in.below(Names.MAX_KERNELS), in.name());
+        return in.flag() ? Answer.readFields(in) : Onward.readFields(in);
     }
 }

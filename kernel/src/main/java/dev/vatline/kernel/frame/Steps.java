@@ -9,14 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages of a chain. Each after the first is for the result of the one before it. */
 public final class Steps {
+    /** Each hop carries the rest of its chain, so a longer one is sent as several, each to the result of the last. */
+    public static final int MOST_MESSAGES = 64;
+
     private final Parcel first;
     private final @Nullable Steps rest;
+    private final int length;
     private final long sizeBytes;
     private final boolean hasTickets;
 
     private Steps(Parcel first, @Nullable Steps rest) {
         this.first = first;
         this.rest = rest;
+        this.length = rest == null ? 1 : rest.length + 1;
         this.sizeBytes = first.sizeBytes() + (rest == null ? 0 : rest.sizeBytes);
         this.hasTickets = Copy.hasTickets(first.copies()) || (rest != null && rest.hasTickets);
     }
@@ -38,6 +43,10 @@ public final class Steps {
         return rest;
     }
 
+    public int length() {
+        return length;
+    }
+
     public long sizeBytes() {
         return sizeBytes;
     }
@@ -48,7 +57,7 @@ public final class Steps {
     }
 
     public List<Parcel> toList() {
-        List<Parcel> parcels = new ArrayList<>(rest == null ? 1 : 10);
+        List<Parcel> parcels = new ArrayList<>(length);
         for (Steps steps = this; steps != null; steps = steps.rest) {
             parcels.add(steps.first);
         }

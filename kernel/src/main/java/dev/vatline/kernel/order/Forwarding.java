@@ -56,6 +56,10 @@ public final class Forwarding {
         if (place == null) {
             return;
         }
+        if (!place.isResolved()) {
+            places.endHalt(promise, place);
+            return;
+        }
         // A long queue waits here, and not in the outbox, where other vats' frames would be behind it.
         if (place.held.length() > STEP_FRAMES && place.forwarder != null && links.isCrowded(place.forwarder.home)) {
             alarms.set(
@@ -148,7 +152,7 @@ public final class Forwarding {
                     call.lineage().behind(place.lineage),
                     carrier -> transit.move(call.steps(), carrier),
                     call.context());
-            relay.relay(draft, call.reply(), false);
+            relay.forward(draft, call, place);
         }
     }
 

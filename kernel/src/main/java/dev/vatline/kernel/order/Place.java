@@ -3,6 +3,7 @@ package dev.vatline.kernel.order;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Lineage;
+import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Roster;
@@ -12,6 +13,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A promise at its home: a queue until it is resolved, and then a forwarder or a plain value. */
 final class Place {
+    /** The place is to forward to {@code onward}, unless it is told its value before {@code untilMillis}. */
+    record Halt(Resolution.Onward onward, long untilMillis) {
+        void write(Encoder out) {
+            onward.writeFields(out);
+            out.number(untilMillis);
+        }
+
+        static Halt read(Decoder in) {
+            return new Halt(Resolution.Onward.readFields(in), in.number());
+        }
+    }
+
     /** Whether only a forwarder knows of it. */
     final boolean isHidden;
 
@@ -45,6 +58,12 @@ final class Place {
 
     boolean isScheduled;
 
+    /** If it forwards to its call's next place: the messages in that call's {@linkplain Convoys convoy} so far. */
+    int convoy;
+
+    @Nullable
+    Halt halt;
+
     Place(boolean isHidden, Lineage lineage) {
         this.isHidden = isHidden;
         this.lineage = lineage;
@@ -70,7 +89,9 @@ final class Place {
                 .flag(isScheduled)
                 .name(cause)
                 .number(sinceMillis)
-                .number(heldBytes);
+                .number(heldBytes)
+                .number(convoy)
+                .optional(halt, Halt::write);
     }
 
     static Place read(Decoder in) {
@@ -86,6 +107,8 @@ final class Place {
         place.cause = in.name();
         place.sinceMillis = in.number();
         place.heldBytes = in.number();
+        place.convoy = in.count();
+        place.halt = in.optional(Halt::read);
         return place;
     }
 }

@@ -8,6 +8,7 @@ import dev.vatline.kernel.frame.Lineage;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Queues;
 import dev.vatline.kernel.store.Rosters;
 import dev.vatline.kernel.store.Space;
@@ -27,15 +28,24 @@ public final class Places {
     private final Queues<Frame> held;
     private final Store store;
     private final Agenda agenda;
+    private final Alarms alarms;
     private final Handles handles;
     private final CLists clists;
     private final Transit transit;
     private final Adoption adoption;
     private final Table<Place> places;
 
-    public Places(Store store, Agenda agenda, Handles handles, CLists clists, Transit transit, Adoption adoption) {
+    public Places(
+            Store store,
+            Agenda agenda,
+            Alarms alarms,
+            Handles handles,
+            CLists clists,
+            Transit transit,
+            Adoption adoption) {
         this.store = store;
         this.agenda = agenda;
+        this.alarms = alarms;
         this.handles = handles;
         this.clists = clists;
         this.transit = transit;
@@ -95,6 +105,11 @@ public final class Places {
             transit.discard(resolution);
             return;
         }
+        if (place.halt != null) {
+            alarms.cancel(place.halt.untilMillis(), promise);
+            transit.discard(place.halt.onward());
+            place.halt = null;
+        }
         place.ran |= ran;
         switch (resolution) {
             case Resolution.Onward onward -> place.forwarder = Handle.of(onward);
@@ -121,6 +136,21 @@ public final class Places {
         Place place = resolution instanceof Resolution.Onward ? edit(promise) : null;
         if (place != null) {
             probe(place);
+        }
+    }
+
+    /** Puts off resolving a place to its call's next one, so that what it holds stays here. See {@link Convoys}. */
+    void halt(long promise, Place place, Resolution.Onward onward) {
+        place.halt = new Place.Halt(onward, store.timeMillis() + Convoys.HALT_MILLIS);
+        alarms.set(place.halt.untilMillis(), new Alarms.Alarm(Alarms.Kind.PLACE, Names.NONE, promise, 0));
+    }
+
+    /** Lets what a place holds follow its call after all, if it has halted. */
+    void endHalt(long promise, Place place) {
+        Place.Halt halt = place.halt;
+        if (halt != null) {
+            place.halt = null;
+            resolve(promise, halt.onward(), false);
         }
     }
 

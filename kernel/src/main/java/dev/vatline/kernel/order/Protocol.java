@@ -48,10 +48,11 @@ public final class Protocol {
         Loops loops = new Loops(clists);
         adoption = new Adoption(store, handles, clists, transit, shortening, loops);
         retirement = new Retirement(store, agenda, links, handles, clists, shortening, loops);
-        places = new Places(store, agenda, handles, clists, transit, adoption);
+        places = new Places(store, agenda, alarms, handles, clists, transit, adoption);
         replies = new Replies(store, links, handles, clists, transit, packing, places, unobserved);
         connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
-        Relay relay = new Relay(store, handles, transit, places, replies);
+        Relay relay =
+                new Relay(store, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(store, alarms, links, handles, transit, packing, places, replies, relay);
         sending = new Sending(store.kernel(), this, relay);
         router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);

@@ -41,13 +41,15 @@ public final class Relay {
     private final Transit transit;
     private final Places places;
     private final Replies replies;
+    private final Convoys convoys;
 
-    public Relay(Store store, Handles handles, Transit transit, Places places, Replies replies) {
+    Relay(Store store, Handles handles, Transit transit, Places places, Replies replies, Convoys convoys) {
         this.store = store;
         this.handles = handles;
         this.transit = transit;
         this.places = places;
         this.replies = replies;
+        this.convoys = convoys;
     }
 
     /** Sends a call, and returns its position, or {@link Position#NONE} if it was too large to send. */
@@ -74,31 +76,67 @@ public final class Relay {
      * @param isTailCall whether that earlier call has run to its end
      */
     long relay(Draft draft, Reply earlier, boolean isTailCall) {
+        return relay(draft, earlier, isTailCall, Convoys.ledToward(draft.through));
+    }
+
+    /** Relays a call that has come to a resolved place. */
+    void forward(Draft draft, Call call, Place passed) {
+        relay(draft, call.reply(), false, convoys.behind(passed, draft.through, call));
+    }
+
+    private long relay(Draft draft, Reply earlier, boolean isTailCall, int convoy) {
         Reply wanted = replies.stillWanted(earlier);
         Watcher watcher = wanted.watcher() == null ? null : wanted.watcher().past(isTailCall);
-        int tailCalls = wanted.tailCalls() + (isTailCall ? 1 : 0);
-        Reply onward;
-        if (wanted.place() == Names.NONE) {
-            onward = Reply.to(watcher);
-        } else if (tailCalls > PINNED_TAIL_CALLS) {
-            onward = Reply.to(
-                    Watcher.of(store.kernel(), wanted.place(), wanted.place()).past(true));
-        } else {
-            onward = new Reply(store.fresh(Names.Kind.PROMISE), true, tailCalls, watcher);
-        }
+        Reply onward = wanted.place() == Names.NONE
+                ? Reply.to(watcher)
+                : onward(draft.through, wanted, watcher, isTailCall, convoy);
         long position = post(draft, onward);
         if (position == Position.NONE) {
             replies.fail(wanted, isTailCall ? Errors.tooLarge().asRan() : Errors.tooLarge());
-        } else if (onward.place() != Names.NONE) {
-            places.resolve(
-                    wanted.place(), new Resolution.Onward(onward.place(), draft.through.home, position), isTailCall);
         } else if (wanted.place() != Names.NONE) {
             Place place = Objects.requireNonNull(places.edit(wanted.place()));
-            place.cause = Names.NONE;
-            if (watcher != null) {
-                places.watchers.add(place.watchers, watcher);
+            place.ran |= isTailCall;
+            Resolution.Onward next = new Resolution.Onward(onward.place(), draft.through.home, position);
+            if (onward.place() == Names.NONE) {
+                awaitValue(place, watcher);
+            } else if (convoys.halts(convoy, wanted)) {
+                awaitValue(place, watcher);
+                places.halt(wanted.place(), place, next);
+            } else if (onward.place() != wanted.place()) {
+                place.convoy = convoy;
+                places.resolve(wanted.place(), next, false);
             }
         }
         return position;
+    }
+
+    /** The next call's reply, when the earlier one has a place. */
+    private Reply onward(Handle target, Reply wanted, @Nullable Watcher watcher, boolean isTailCall, int convoy) {
+        // Here a second place would only lengthen the path of every later call. A call to a promise does need one: its
+        // lineage is what shows a call that waits for itself.
+        if (target.home == store.kernel() && !Names.isPromise(target.name)) {
+            return new Reply(wanted.place(), wanted.isHidden(), wanted.tailCalls(), watcher);
+        }
+        int tailCalls = wanted.tailCalls() + (isTailCall ? 1 : 0);
+        if (tailCalls > PINNED_TAIL_CALLS) {
+            return Reply.to(watcherFor(wanted.place()).past(true));
+        }
+        return new Reply(
+                store.fresh(Names.Kind.PROMISE),
+                true,
+                tailCalls,
+                convoys.halts(convoy, wanted) ? watcherFor(wanted.place()) : watcher);
+    }
+
+    private Watcher watcherFor(long place) {
+        return Watcher.of(store.kernel(), place, place);
+    }
+
+    /** The place's own watcher has gone on with the call, so the caller's stays. */
+    private void awaitValue(Place place, @Nullable Watcher watcher) {
+        place.cause = Names.NONE;
+        if (watcher != null) {
+            places.watchers.add(place.watchers, watcher);
+        }
     }
 }

@@ -165,7 +165,7 @@ public final class Router {
         Answer answer = resolved.answer();
         transit.admit(answer.copies());
         if (Names.isPromise(resolved.holder())) {
-            places.resolve(resolved.holder(), answer, true);
+            places.resolve(resolved.holder(), answer, false);
             return;
         }
         Ticket.Owned entry = resolved.holder() == Names.NONE

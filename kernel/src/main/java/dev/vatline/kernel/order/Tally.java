@@ -101,6 +101,9 @@ public final class Tally {
         if (place.forwarder != null) {
             count(place.forwarder);
         }
+        if (place.halt != null) {
+            count(Handle.of(place.halt.onward()));
+        }
         if (place.value != null) {
             mention(promise, Names.NONE, place.value.references());
         }

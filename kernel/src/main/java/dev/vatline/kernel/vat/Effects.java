@@ -1,6 +1,7 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
@@ -77,6 +78,7 @@ final class Effects {
             long sizeBytes = first.message().sizeBytes();
             while (i + 1 < messages.size()
                     && messages.get(i + 1) instanceof Act.Send next
+                    && chain.size() < Steps.MOST_MESSAGES
                     && next.target() == last.result()
                     && uses.of(last.result()).isOnlyCalledOnce()
                     && sizeBytes + next.message().sizeBytes() <= Limits.VALUE_BYTES) {

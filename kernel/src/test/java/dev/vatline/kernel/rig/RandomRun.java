@@ -45,6 +45,9 @@ public final class RandomRun {
             settings = settings.with(new Caps(300, Long.MAX_VALUE, Long.MAX_VALUE, 5000, 1000));
             journal.add("operator", 0, List.of(new Event.MayBePaced()));
         }
+        if (!plan.weather().isEmpty() && plan.seed() % 5 < 2) {
+            settings = settings.withConvoyMessages(1 + (int) (plan.seed() % 5));
+        }
         rig = new Rig(
                 plan.seed(),
                 plan.kernels(),

@@ -102,6 +102,7 @@ public record Setting(
                         usual.sessionMillis(),
                         usual.lastingSessionMillis(),
                         usual.idempotencyMillis())
+                .withConvoyMessages(!isTimed && seed % 5 == 1 ? 1 : usual.convoyMessages())
                 .with(isCut() ? LOW_CAPS : isPaced() ? LOW_SOFT_LIMIT : Caps.DEFAULT));
     }
 
