@@ -7,7 +7,7 @@ import java.util.List;
 
 /** A host's continuations. */
 interface HostSteps {
-    Promise<List<Directory.Entry>> mergeEntries(List<Promise<List<Directory.Entry>>> parts, int limit);
+    Promise<List<Directory.Entry>> mergeEntries(List<Promise<List<Directory.Entry>>> parts, PageOfNames page);
 
     Promise<List<ProgramInfo>> mergePrograms(List<Promise<List<ProgramInfo>>> parts);
 

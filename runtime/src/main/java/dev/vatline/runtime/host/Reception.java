@@ -7,8 +7,6 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.value.Packed;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -53,9 +51,8 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         if (limit < 1 || limit > MOST_VATS_LISTED) {
             throw new Refusal("a list has from 1 to " + MOST_VATS_LISTED + " vats, not " + limit);
         }
-        Reach reach = reachOf(caller);
-        var parts = hosts().askEveryShard(shard -> shard.listShard(prefix, after, limit, reach));
-        return after(parts).mergeEntries(parts, limit);
+        return askShards(PageOfNames.of(
+                prefix, after, limit, reachOf(caller), hosts().topology().shards()));
     }
 
     @Override
@@ -107,15 +104,10 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
-    public Promise<List<Directory.Entry>> mergeEntries(List<Promise<List<Directory.Entry>>> parts, int limit) {
-        // The order of the shards' keys, which differs from String's for characters past U+FFFF.
-        Comparator<Directory.Entry> byName =
-                Comparator.comparing(entry -> entry.name().getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
-        return Promise.of(parts.stream()
-                .flatMap(part -> part.get().stream())
-                .sorted(byName)
-                .limit(limit)
-                .toList());
+    public Promise<List<Directory.Entry>> mergeEntries(List<Promise<List<Directory.Entry>>> parts, PageOfNames page) {
+        List<Directory.Entry> entries =
+                page.merge(parts.stream().map(Promise::get).toList());
+        return entries == null ? askShards(page.wider()) : Promise.of(entries);
     }
 
     @Override
@@ -124,6 +116,12 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
                 .flatMap(part -> part.get().stream())
                 .sorted(Comparator.comparing(ProgramInfo::name))
                 .toList());
+    }
+
+    private Promise<List<Directory.Entry>> askShards(PageOfNames page) {
+        var parts = hosts().askEveryShard(
+                        shard -> shard.listShard(page.prefix(), page.after(), page.share(), page.reach()));
+        return after(parts).mergeEntries(parts, page);
     }
 
     private void requireAdministrator(String what) {

@@ -90,8 +90,11 @@ record Shard(Table<String, Listing> vats, Hosts hosts, Waits waits) {
             range = new Cursor(pastAfter, range.to(), false);
         }
         List<Directory.Entry> entries = new ArrayList<>();
+        // The first read is enough, unless some rows are out of reach or still being built.
+        int rows = limit;
         for (boolean more = true; more && entries.size() < limit; ) {
-            Table.Page<String, Listing> page = vats.read(range, ROWS_READ_AT_ONCE);
+            Table.Page<String, Listing> page = vats.read(range, rows);
+            rows = ROWS_READ_AT_ONCE;
             for (Table.Row<String, Listing> row : page.rows()) {
                 Listing vat = row.value();
                 if (entries.size() < limit && isBuilt(vat.root()) && reach.covers(row.key(), vat.program())) {

@@ -1,0 +1,44 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Directory;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request for one page of the directory. Names are spread by hash, so each shard is asked for little more than its
+ * share. If each gave a whole page, listing a cluster would read every name once for each shard.
+ *
+ * @param share how many names to ask of each shard
+ */
+record PageOfNames(String prefix, String after, int limit, Reach reach, int share) {
+    /** The order of the shards' keys, which differs from String's for characters past U+FFFF. */
+    private static final Comparator<Directory.Entry> BY_NAME =
+            Comparator.comparing(entry -> entry.name().getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+
+    /** The share is about four standard deviations above the mean. */
+    static PageOfNames of(String prefix, String after, int limit, Reach reach, int shards) {
+        double mean = (double) limit / shards;
+        return new PageOfNames(prefix, after, limit, reach, Math.min(limit, (int) (mean + 4 * Math.sqrt(mean)) + 4));
+    }
+
+    PageOfNames wider() {
+        return new PageOfNames(prefix, after, limit, reach, Math.min(limit, 4 * share));
+    }
+
+    /** The page, or null if a shard may have more names that belong on it. */
+    @Nullable
+    List<Directory.Entry> merge(List<List<Directory.Entry>> parts) {
+        List<Directory.Entry> page = parts.stream()
+                .flatMap(List::stream)
+                .sorted(BY_NAME)
+                .limit(limit)
+                .toList();
+        boolean isWhole = parts.stream()
+                .filter(part -> part.size() == share)
+                .allMatch(part -> page.size() == limit && BY_NAME.compare(part.getLast(), page.getLast()) >= 0);
+        return isWhole ? page : null;
+    }
+}
