@@ -89,6 +89,11 @@ public final class Places {
         return true;
     }
 
+    boolean isResolved(long promise) {
+        Place place = places.peek(promise, 0);
+        return place != null && place.isResolved();
+    }
+
     @Nullable
     Place edit(long promise) {
         return places.edit(promise, 0);

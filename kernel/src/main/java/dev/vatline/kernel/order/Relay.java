@@ -112,9 +112,9 @@ public final class Relay {
 
     /** The next call's reply, when the earlier one has a place. */
     private Reply onward(Handle target, Reply wanted, @Nullable Watcher watcher, boolean isTailCall, int convoy) {
-        // Here a second place would only lengthen the path of every later call. A call to a promise does need one: its
-        // lineage is what shows a call that waits for itself.
-        if (target.home == store.kernel() && !Names.isPromise(target.name)) {
+        // Here a second place would only lengthen the path of every later call. A call that is to wait in a place does
+        // need one: its lineage is what shows a call that waits for itself.
+        if (target.home == store.kernel() && (!Names.isPromise(target.name) || places.isResolved(target.name))) {
             return new Reply(wanted.place(), wanted.isHidden(), wanted.tailCalls(), watcher);
         }
         int tailCalls = wanted.tailCalls() + (isTailCall ? 1 : 0);
