@@ -75,7 +75,7 @@ class BreakTest {
 
     @Test
     void theLastOfManyTailCalls() {
-        Promise<Long> result = office.bob.bounce(office.bob, 300, office.carol.dam());
+        Promise<Long> result = office.bob.bounce(office.ann, 300, office.carol.dam());
         breakNow(result);
         office.carol.open(office.ann);
         assertBroken(result, Failure.Certainty.UNKNOWN);

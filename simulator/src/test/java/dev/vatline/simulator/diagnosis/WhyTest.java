@@ -93,7 +93,8 @@ class WhyTest {
     @Test
     void theLastOfManyTailCalls() {
         Office office = new Office();
-        Promise<Long> result = office.bob.bounce(office.bob, 300, office.carol.dam());
+        Promise<Long> result = office.bob.bounce(office.ann, 300, office.carol.dam());
+        office.world.run(Duration.ofSeconds(15));
         Explanation why = office.why(result);
         assertThat(kinds(why)).containsExactly(RESULT, QUEUED, UNDECIDED, KEPT);
         assertThat(text(why)).contains("many tail calls");
@@ -102,9 +103,9 @@ class WhyTest {
     @Test
     void theEndOfALongRowOfForwardersIsSearchedFor() {
         Office office = new Office();
-        Promise<Long> result = office.bob.bounce(office.bob, 200, office.carol.dam());
+        Promise<Long> result = office.bob.bounce(office.ann, 200, office.carol.dam());
         result.as(Desk.class).take(new byte[1]);
-        office.pause();
+        office.world.run(Duration.ofSeconds(15)); // Until the last hop has been made.
         long startNanos = office.world.nowNanos();
         Explanation why = Why.explain(office.probe(), Office.name(result));
         assertThat(kinds(why)).containsExactly(RESULT, QUEUED, UNDECIDED, KEPT);
