@@ -12,14 +12,11 @@ import dev.vatline.kernel.turn.Names;
  * calls behind it stay there, and make the next convoy once the place is told its value.
  */
 final class Convoys {
-    /**
-     * A halt only puts off forwarding. A call that waits for its own result is found as it is forwarded, so the calls
-     * that have halted go on after this long, and take no further halt from places that are as old.
-     */
-    static final long HALT_MILLIS = 10_000;
-
     /** For a call whose way leads to a promise that is in no convoy. Nothing says that it will ever run. */
     static final int NONE = 0;
+
+    /** Ample for one hop between regions. */
+    private static final long HOP_MILLIS = 160;
 
     private static final int FIRST_FORWARDS = 4;
     private static final int RING_FORWARDS = 64;
@@ -40,8 +37,16 @@ final class Convoys {
     /** A convoy's length with a call that a place forwards through {@code target}. */
     int behind(Place place, Handle target, Call call) {
         boolean isInConvoy =
-                place.convoy != NONE && store.timeMillis() - place.sinceMillis < HALT_MILLIS && !mayBeInRing(call);
+                place.convoy != NONE && store.timeMillis() - place.sinceMillis < haltMillis() && !mayBeInRing(call);
         return isInConvoy ? Math.min(place.convoy + call.steps().length(), mostMessages + 1) : ledToward(target);
+    }
+
+    /**
+     * A halt only puts off forwarding. A call that waits for its own result is found as it is forwarded, so the calls
+     * that have halted go on after this long, and take no further halt from places that are as old.
+     */
+    long haltMillis() {
+        return mostMessages * HOP_MILLIS;
     }
 
     /** One halt is enough for a call: with more, its answer would have to go back through each. */

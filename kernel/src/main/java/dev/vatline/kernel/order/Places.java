@@ -145,8 +145,8 @@ public final class Places {
     }
 
     /** Puts off resolving a place to its call's next one, so that what it holds stays here. See {@link Convoys}. */
-    void halt(long promise, Place place, Resolution.Onward onward) {
-        place.halt = new Place.Halt(onward, store.timeMillis() + Convoys.HALT_MILLIS);
+    void halt(long promise, Place place, Resolution.Onward onward, long millis) {
+        place.halt = new Place.Halt(onward, store.timeMillis() + millis);
         alarms.set(place.halt.untilMillis(), new Alarms.Alarm(Alarms.Kind.PLACE, Names.NONE, promise, 0));
     }
 

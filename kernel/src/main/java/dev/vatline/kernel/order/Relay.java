@@ -101,7 +101,7 @@ public final class Relay {
                 awaitValue(place, watcher);
             } else if (convoys.halts(convoy, wanted)) {
                 awaitValue(place, watcher);
-                places.halt(wanted.place(), place, next);
+                places.halt(wanted.place(), place, next, convoys.haltMillis());
             } else if (onward.place() != wanted.place()) {
                 place.convoy = convoy;
                 places.resolve(wanted.place(), next, false);

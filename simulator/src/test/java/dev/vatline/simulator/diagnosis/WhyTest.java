@@ -110,7 +110,8 @@ class WhyTest {
         Explanation why = Why.explain(office.probe(), Office.name(result));
         assertThat(kinds(why)).containsExactly(RESULT, QUEUED, UNDECIDED, KEPT);
         assertThat(why.queuedFrames()).isEqualTo(1);
-        assertThat(Duration.ofNanos(office.world.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(5));
+        // Walking the whole row would take 200 round trips between regions, which is 16 s.
+        assertThat(Duration.ofNanos(office.world.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(6));
     }
 
     @Test
