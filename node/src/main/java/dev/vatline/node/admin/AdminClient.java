@@ -75,7 +75,8 @@ public final class AdminClient {
     private final class Attempt implements Connection.Listener {
         private static final int MAX_MISSED_PINGS = 2;
 
-        private final Address address = addresses.get(next);
+        private final int index = next;
+        private final Address address = addresses.get(index);
         private final AdminRequest request;
         private final long deadlineMillis;
         private final CompletableFuture<AdminReply> result;
@@ -136,7 +137,8 @@ public final class AdminClient {
             connection.close();
             boolean isUnavailable = reply instanceof AdminReply.Unavailable;
             if (isUnavailable) {
-                next = (next + 1) % addresses.size();
+                // Counted from this attempt, or many that fail together could bring the turn back to the same node.
+                next = (index + 1) % addresses.size();
             }
             if (isUnavailable && loop.steadyMillis() < deadlineMillis) {
                 loop.schedule(PAUSE_NANOS, () -> attempt(request, deadlineMillis, result));
