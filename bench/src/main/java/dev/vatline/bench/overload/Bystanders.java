@@ -9,14 +9,14 @@ import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A vat in each kernel that has nothing to do with the flood, and steady calls to them. */
-final class Bystanders {
-    static final double CALLS_PER_SECOND = 200;
-
+public final class Bystanders {
+    private static final double CALLS_PER_SECOND = 200;
     private static final Duration STALL = Duration.ofMinutes(2);
 
     private final Client client;
@@ -25,7 +25,7 @@ final class Bystanders {
     private final AtomicLong wrong = new AtomicLong();
     private long sent;
 
-    Bystanders(Client client) {
+    public Bystanders(Client client) {
         this.client = client;
         counters = Results.each(
                 client,
@@ -36,30 +36,44 @@ final class Bystanders {
                         Blueprint.of(Counter.Saved.class).onKernel(kernel))));
     }
 
-    /** Makes up to {@code count} calls, and waits for their answers. */
-    Latencies call(long count, BooleanSupplier stop) {
-        Latencies latencies = new Latencies();
+    /** The times of the calls to each kernel when nothing else goes on, after as long again to warm up. */
+    public List<Latencies> alone(Duration length) {
+        long count = (long) (CALLS_PER_SECOND * length.toSeconds());
+        call(count, () -> false);
+        return call(count, () -> false);
+    }
+
+    /** The times of the calls to each kernel while some work runs. */
+    public List<Latencies> beside(Runnable work) {
+        var ended = CompletableFuture.runAsync(work, Thread.ofPlatform().daemon()::start);
+        List<Latencies> latencies = call(Long.MAX_VALUE, ended::isDone);
+        ended.join();
+        return latencies;
+    }
+
+    /** Calls that failed, had a wrong answer or had none. */
+    public long wrong() {
+        return wrong.get() + open.get();
+    }
+
+    private List<Latencies> call(long count, BooleanSupplier stop) {
+        List<Latencies> byKernel = counters.stream().map(_ -> new Latencies()).toList();
         OpenLoop.run(CALLS_PER_SECOND, count, stop, (_, scheduledNanos) -> {
             long expected = sent / counters.size() + 1;
-            Counter counter = counters.get((int) (sent++ % counters.size()));
+            int kernel = (int) (sent++ % counters.size());
             open.incrementAndGet();
-            var _ = client.future(counter.increment(new byte[Counter.PAYLOAD_BYTES]))
+            var _ = client.future(counters.get(kernel).increment(new byte[Counter.PAYLOAD_BYTES]))
                     .whenComplete((answer, failure) -> {
                         if (failure == null && answer == expected) {
-                            latencies.record(System.nanoTime() - scheduledNanos);
+                            byKernel.get(kernel).record(System.nanoTime() - scheduledNanos);
                         } else {
-                            latencies.recordFailure();
+                            byKernel.get(kernel).recordFailure();
                             wrong.incrementAndGet();
                         }
                         open.decrementAndGet();
                     });
         });
         Results.poll(open::get, left -> left == 0, STALL);
-        return latencies;
-    }
-
-    /** Calls that failed, had a wrong answer or had none. */
-    long wrong() {
-        return wrong.get() + open.get();
+        return byKernel;
     }
 }

@@ -14,7 +14,6 @@ import dev.vatline.cluster.LocalNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -80,9 +79,7 @@ public final class OverloadBench {
                 Sink.class,
                 Blueprint.of(Sink.Saved.class, settings.seed).onKernel(2)));
         List<Producer> producers = makeProducers(dam);
-        long calmCalls = (long) (Bystanders.CALLS_PER_SECOND * settings.calm.toSeconds());
-        bystanders.call(calmCalls, () -> false);
-        Latencies calm = bystanders.call(calmCalls, () -> false);
+        Latencies calm = merged(bystanders.alone(settings.calm));
 
         figures.put("held_bytes", (double) messages * Sink.MESSAGE_BYTES).put("connections", producers.size());
         Latencies filling = beside(bystanders, "fill_bytes_per_s", () -> fill(producers));
@@ -97,9 +94,7 @@ public final class OverloadBench {
         Latencies draining = beside(bystanders, "drain_bytes_per_s", () -> drain(dam, sink));
         notePeak();
 
-        Latencies both = new Latencies();
-        both.merge(filling.encode());
-        both.merge(draining.encode());
+        Latencies both = merged(List.of(filling, draining));
         figures.checkEqual(0, bystanders.wrong(), "bystanders' calls with a wrong answer or none");
         return figures.put("peak_rss_bytes", (double) peakResidentBytes)
                 .put("bystander_p99_ms", both.millisAt(99))
@@ -123,16 +118,17 @@ public final class OverloadBench {
 
     /** Runs one phase, records its speed, and returns the times of the bystanders' calls beside it. */
     private Latencies beside(Bystanders bystanders, String speedKey, Runnable phase) {
-        long startNanos = System.nanoTime();
-        CompletableFuture<Long> ended = CompletableFuture.supplyAsync(
-                () -> {
-                    phase.run();
-                    return System.nanoTime();
-                },
-                Thread::startVirtualThread);
-        Latencies latencies = bystanders.call(Long.MAX_VALUE, ended::isDone);
-        figures.put(speedKey, messages * 1e9 * Sink.MESSAGE_BYTES / (ended.join() - startNanos));
-        return latencies;
+        return merged(bystanders.beside(() -> {
+            long startNanos = System.nanoTime();
+            phase.run();
+            figures.put(speedKey, messages * 1e9 * Sink.MESSAGE_BYTES / (System.nanoTime() - startNanos));
+        }));
+    }
+
+    private static Latencies merged(List<Latencies> parts) {
+        Latencies all = new Latencies();
+        parts.forEach(part -> all.merge(part.encode()));
+        return all;
     }
 
     private void fill(List<Producer> producers) {

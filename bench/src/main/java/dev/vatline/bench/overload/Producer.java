@@ -27,7 +27,7 @@ interface Producer extends Remote {
         @Override
         public Promise<Void> send(int messages) {
             for (int i = 0; i < messages; i++, sent++) {
-                sink.take(number, sent, Sink.content(seed, number, sent));
+                sink.take(number, sent, Sink.content(seed, number, sent, Sink.MESSAGE_BYTES));
             }
             return dam.ping();
         }

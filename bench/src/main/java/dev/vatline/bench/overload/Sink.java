@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 
 /** Where the held messages go in the end. It checks the order and the content of each. */
-interface Sink extends Remote {
+public interface Sink extends Remote {
     int MESSAGE_BYTES = 16 << 10;
 
     /** The messages that have arrived. */
@@ -20,8 +20,8 @@ interface Sink extends Remote {
     Promise<Progress> progress();
 
     /** Random, so that no compression helps. */
-    static byte[] content(long seed, int producer, long number) {
-        byte[] content = new byte[MESSAGE_BYTES];
+    static byte[] content(long seed, int producer, long number, int sizeBytes) {
+        byte[] content = new byte[sizeBytes];
         new SplittableRandom(Mix.of(seed, producer, number)).nextBytes(content);
         return content;
     }
@@ -42,7 +42,7 @@ interface Sink extends Remote {
         public void take(int producer, long number, byte[] content) {
             taken++;
             outOfOrder += expected.getOrDefault(producer, 0L) == number ? 0 : 1;
-            damaged += Arrays.equals(content, Sink.content(seed, producer, number)) ? 0 : 1;
+            damaged += Arrays.equals(content, Sink.content(seed, producer, number, content.length)) ? 0 : 1;
             expected.put(producer, number + 1);
         }
 

@@ -1,0 +1,18 @@
+package dev.vatline.bench.hog;
+
+/** The ways to take too much. Each is described in the manual's page on limits. */
+public enum Kind {
+    HOT,
+    BURST,
+    BULK,
+    COMPUTE,
+    ROWS,
+    RING,
+    STATE,
+    ENDING,
+    LARGE,
+    TURNS,
+    CROWD,
+    DEAF,
+    POISON
+}
