@@ -41,9 +41,9 @@ final class ClientRounds {
         List<Hog> hogs = sty.hogs(sty.kernels, number -> number);
         return () -> atOnce(32, number -> {
             try (Client client = Client.connect(sty.options.onKernel(number % hogs.size()))) {
-                byte[] content = Sink.content(sty.seed, 0, number, 16 * KIB * KIB - KIB);
+                byte[] content = Sink.content(sty.seed, 0, number, sty.largestBytes);
                 Hog hog = client.lookup("hog-" + (number + 1) % hogs.size(), Hog.class);
-                sty.unlessTooLarge(() -> check(content, client.await(hog.echo(content), Results.PATIENCE)));
+                check(content, client.await(hog.echo(content), Results.PATIENCE));
             }
         });
     }
@@ -61,7 +61,7 @@ final class ClientRounds {
                             new SecureRandom(),
                             done -> Results.poll(done::getAsBoolean, isDone -> isDone, Results.PATIENCE))) {
                 Hog hog = client.await(client.lookup("hog-0", Hog.class));
-                List<Promise<byte[]>> results = client.together(() -> LongStream.range(0, 64)
+                List<Promise<byte[]>> results = client.together(() -> LongStream.range(0, 32)
                         .mapToObj(serial -> hog.make(serial, sizeBytes))
                         .toList());
                 var _ = client.saved().thenRun(() -> OpenLoop.sleepUntil(System.nanoTime() + DEAFNESS.toNanos()));

@@ -30,6 +30,6 @@ interface Hog extends Remote {
 
     Promise<byte[]> make(long number, int sizeBytes);
 
-    /** Allocates for ever. */
-    Promise<Void> gorge();
+    /** Allocates arrays of this length for ever. */
+    Promise<Void> gorge(int length);
 }

@@ -10,6 +10,7 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
+import dev.vatline.kernel.Caps;
 import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
 import java.util.Comparator;
@@ -55,13 +56,15 @@ public final class HogBench {
                 .heapMebibytes(settings.heapMebibytes)
                 .conditions(Conditions.NONE.withDelayMillis(settings.delayMillis))
                 .javaOptions(javaOptions);
+        Caps caps = Caps.DEFAULT.forHeap(((long) settings.heapMebibytes << 20) / settings.kernelsPerNode);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             ClientOptions options = cluster.clientOptions("eu").onKernel(0);
             try (Client client = Client.connect(options);
                     Client outsider = Client.connect(options)) {
                 var _ = client.ended().thenRun(outsider::abort);
-                var bench = new HogBench(settings, new Sty(cluster, options, client, settings.seed), progress);
+                var bench = new HogBench(
+                        settings, new Sty(cluster, options, client, caps.valueBytes(), settings.seed), progress);
                 return Nodes.whileAlive(cluster, client, () -> bench.measure(new Bystanders(outsider)));
             }
         }
@@ -69,7 +72,7 @@ public final class HogBench {
 
     private Figures measure(Bystanders bystanders) {
         Runnable round = round();
-        boolean repeats = settings.kind != Kind.STATE && settings.kind != Kind.ENDING;
+        boolean repeats = settings.length.isPositive() && settings.kind != Kind.STATE && settings.kind != Kind.ENDING;
         if (repeats) {
             progress.accept("warming up");
             round.run();
@@ -98,7 +101,6 @@ public final class HogBench {
                 .orElseThrow();
         sty.figures.checkEqual(0, bystanders.wrong(), "bystanders' calls with a wrong answer or none");
         return sty.figures
-                .put("refusals", sty.refusals.doubleValue())
                 .put("worst_kernel", worst)
                 .put("bystander_calm_p99_ms", alone.get(worst).millisAt(99))
                 .put("bystander_p50_ms", beside.get(worst).millisAt(50))

@@ -115,10 +115,10 @@ final class HogVat extends Durable<HogSteps> implements Hog, HogSteps {
     }
 
     @Override
-    public Promise<Void> gorge() {
+    public Promise<Void> gorge(int length) {
         List<long[]> all = new ArrayList<>();
         while (all.size() < Integer.MAX_VALUE) {
-            all.add(new long[1000]);
+            all.add(new long[length]);
         }
         return Promise.done();
     }

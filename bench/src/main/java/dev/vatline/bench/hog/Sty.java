@@ -17,10 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What all kinds of hog need: the cluster, a client in kernel 0, and a sink in the farthest kernel. */
 final class Sty {
+    private static final int ENVELOPE_BYTES = 1 << 10;
+
     final LocalCluster cluster;
     final ClientOptions options;
     final Client client;
     final long seed;
+
+    /** Of the content of a message that these nodes still accept. */
+    final int largestBytes;
+
     final int kernels;
     final int farKernel;
     final Sink sink;
@@ -29,11 +35,10 @@ final class Sty {
     /** How many messages the sink should have had. */
     final AtomicLong sent = new AtomicLong();
 
-    final AtomicLong refusals = new AtomicLong();
-
     private int producers;
 
-    Sty(LocalCluster cluster, ClientOptions options, Client client, long seed) {
+    Sty(LocalCluster cluster, ClientOptions options, Client client, int valueBytes, long seed) {
+        this.largestBytes = valueBytes - ENVELOPE_BYTES;
         this.cluster = cluster;
         this.options = options;
         this.client = client;
@@ -65,17 +70,12 @@ final class Sty {
         return client.await(promise, Results.PATIENCE);
     }
 
-    /** Runs something that a small heap may refuse as too large, and returns whether it was accepted. */
-    boolean unlessTooLarge(Runnable work) {
+    void expectFailure(String type, Runnable work) {
         try {
             work.run();
-            return true;
+            figures.check(false, "a call that should have failed with " + type + " succeeded");
         } catch (Failure failure) {
-            if (!failure.type().equals("TooLarge")) {
-                throw failure;
-            }
-            refusals.incrementAndGet();
-            return false;
+            figures.check(failure.type().contains(type), "expected " + type + ", found " + failure);
         }
     }
 

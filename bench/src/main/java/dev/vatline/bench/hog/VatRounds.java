@@ -1,7 +1,5 @@
 package dev.vatline.bench.hog;
 
-import dev.vatline.api.Failure;
-import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Results;
 import dev.vatline.bench.overload.Sink;
 import dev.vatline.kernel.Census;
@@ -27,7 +25,9 @@ final class VatRounds {
     }
 
     Runnable turns() {
-        return floods(sty.hogs(4 * sty.kernels, number -> number % sty.kernels), 1, 3, 15 * KIB * KIB);
+        List<Hog> hogs = sty.hogs(4 * sty.kernels, number -> number % sty.kernels);
+        sty.expectFailure("TooLarge", () -> sty.await(hogs.getFirst().flood(sty.sink, 1, 4, sty.largestBytes)));
+        return floods(hogs, 1, 3, sty.largestBytes);
     }
 
     Runnable compute() {
@@ -86,20 +86,16 @@ final class VatRounds {
     Runnable poison() {
         List<Hog> hogs = sty.hogs(sty.kernels, number -> number);
         return () -> {
-            Failure failure = failureOf(hogs.getLast().gorge());
-            sty.figures.check(failure.type().equals("TurnAborted"), "the turn ended with " + failure);
-            sty.refusals.incrementAndGet();
+            sty.expectFailure("TurnAborted", () -> sty.await(hogs.getLast().gorge(Integer.MAX_VALUE / 2)));
+            sty.expectFailure("TurnAborted", () -> sty.await(hogs.getLast().gorge(KIB)));
             sty.figures.checkEqual(1, sty.await(hogs.getLast().compute(1, 1)), "turns after it");
         };
     }
 
     private Runnable floods(List<Hog> hogs, int turns, int each, int sizeBytes) {
         return () -> {
-            for (Promise<Void> flood : hogs.stream()
-                    .map(hog -> hog.flood(sty.sink, turns, each, sizeBytes))
-                    .toList()) {
-                sty.sent.addAndGet(sty.unlessTooLarge(() -> sty.await(flood)) ? (long) turns * each : 0);
-            }
+            Results.each(sty.client, hogs, hog -> hog.flood(sty.sink, turns, each, sizeBytes));
+            sty.sent.addAndGet((long) hogs.size() * turns * each);
             sty.awaitSink();
         };
     }
@@ -121,14 +117,5 @@ final class VatRounds {
 
     private static long entries(Census census) {
         return census.objects() + census.objectHandles() + census.continuations() + census.places();
-    }
-
-    private Failure failureOf(Promise<Void> promise) {
-        try {
-            sty.await(promise);
-        } catch (Failure failure) {
-            return failure;
-        }
-        throw new IllegalStateException("a turn that allocates for ever has ended");
     }
 }

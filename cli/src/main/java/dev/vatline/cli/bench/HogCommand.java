@@ -33,7 +33,10 @@ final class HogCommand extends Benchmark {
     @Option(names = "--crash", description = "Kill and restart the last node, a second after the hog starts.")
     private boolean crash;
 
-    @Option(names = "--seconds", paramLabel = "N", description = "No round starts after this.")
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "No round starts after this. With 0: one round, and none to warm up.")
     private int seconds = 10;
 
     @Override

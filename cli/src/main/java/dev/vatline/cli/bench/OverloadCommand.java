@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "overload",
         description = "Hold more than the heap behind one promise, drain it in order, and time other vats meanwhile.",
-        subcommands = {HogCommand.class, SoakCommand.class})
+        subcommands = {HogCommand.class, SurgeCommand.class, SoakCommand.class})
 final class OverloadCommand extends Benchmark {
     @Option(
             names = "--heap",
