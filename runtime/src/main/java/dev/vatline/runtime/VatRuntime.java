@@ -1,5 +1,6 @@
 package dev.vatline.runtime;
 
+import dev.vatline.runtime.vat.Backstop;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
@@ -21,6 +22,6 @@ public final class VatRuntime {
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(int kernel, Settings settings) {
-        return new KernelPrograms(kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
+        return new Backstop(new KernelPrograms(kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis())));
     }
 }

@@ -100,7 +100,7 @@ public final class TurnRunner {
         try {
             return body.get();
         } catch (Throwable error) {
-            Outcome.Failure failure = describe(error);
+            Outcome.Failure failure = describe(Backstop.blame(error));
             if (scope.hasMetUnreadableRow()) {
                 progress = Progress.STATE_UNREADABLE;
             }
