@@ -1,5 +1,7 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.turn.Limits;
+
 /**
  * How much one source may have under way. A connection is a client's session, or one vat's traffic to one kernel.
  *
@@ -8,8 +10,15 @@ package dev.vatline.kernel;
  * @param linkBytes past this much unacknowledged on a link, every connection on it is cut
  * @param slowestBytesPerSecond no source is slowed below this
  * @param clientReferences a client that holds more references than this is cut
+ * @param heapBytes this kernel's share of its node's heap, from which the limits on memory follow
  */
-public record Caps(long softBytes, long hardBytes, long linkBytes, long slowestBytesPerSecond, long clientReferences) {
+public record Caps(
+        long softBytes,
+        long hardBytes,
+        long linkBytes,
+        long slowestBytesPerSecond,
+        long clientReferences,
+        long heapBytes) {
     public static final Caps DEFAULT = new Caps(64L << 20, 1L << 30, 16L << 30, 64 << 10, 1_000_000);
 
     public Caps {
@@ -21,5 +30,41 @@ public record Caps(long softBytes, long hardBytes, long linkBytes, long slowestB
             throw new IllegalArgumentException(
                     "caps must be positive, and the hard cap must not be below the soft limit");
         }
+    }
+
+    /** For a heap that is large enough to lower no limit. */
+    public Caps(long softBytes, long hardBytes, long linkBytes, long slowestBytesPerSecond, long clientReferences) {
+        this(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, Long.MAX_VALUE);
+    }
+
+    public Caps forHeap(long shareBytes) {
+        return new Caps(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, shareBytes);
+    }
+
+    /**
+     * The largest value. A turn can make three, and until they have left there are about six copies of each. It is a 32nd of
+     * the share, with room for the collectors that report a little less than the heap that they were given.
+     */
+    public int valueBytes() {
+        return (int) Math.min(Limits.VALUE_BYTES, Long.highestOneBit(heapBytes / 30));
+    }
+
+    public int turnBytes() {
+        return valueBytes() * (Limits.TURN_BYTES / Limits.VALUE_BYTES);
+    }
+
+    /** The largest packet that a client may send. */
+    public int packetBytes() {
+        return valueBytes() * (Limits.PACKET_BYTES / Limits.VALUE_BYTES);
+    }
+
+    /** What may be on its way out at once: this much to clients, and as much to other kernels. */
+    public long leavingBytes() {
+        return heapBytes / 16;
+    }
+
+    /** A table's cache takes up to about 300 bytes a row, and about ten tables can be full at once. */
+    public long mostCachedRows() {
+        return heapBytes / 15_000;
     }
 }

@@ -42,6 +42,12 @@ public interface Kernel {
     /** Takes a packet from a client. If it is malformed, this throws and nothing has changed. */
     void receiveFromClient(long connection, byte[] packet);
 
+    /**
+     * Whether a client's packets should wait in its socket, as they would queue on a link ahead of others' frames. This
+     * ends by itself, when the link drains or times out.
+     */
+    boolean isCrowdedBy(long connection);
+
     void clientDisconnected(long connection);
 
     /** Does about {@code budget} turns and other small steps, and returns whether more are ready.
@@ -60,6 +66,9 @@ public interface Kernel {
 
     /** Replaces the observer, which is at first {@link Observer#NONE}. */
     void observe(Observer observer);
+
+    /** Replaces the source of pressure, which is at first {@link Pressure#NONE}. */
+    void heed(Pressure pressure);
 
     Census census();
 

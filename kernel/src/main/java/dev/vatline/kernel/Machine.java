@@ -32,6 +32,7 @@ final class Machine implements Kernel {
     private final Alarms alarms;
     private final Hosting hosting;
     private final Protocol protocol;
+    private Pressure pressure = Pressure.NONE;
     private boolean hasStarted;
     private long steadyMillis;
     private long aheadSinceMillis;
@@ -42,7 +43,7 @@ final class Machine implements Kernel {
 
     Machine(int id, Rows rows, Programs programs, Settings settings) {
         this.settings = settings;
-        store = new Store(id, rows, settings.cachedRows());
+        store = new Store(id, rows, settings.rowsInMemory());
         agenda = new Agenda(store);
         alarms = new Alarms(store);
         hosting = new Hosting(store, settings, agenda, alarms, programs);
@@ -94,6 +95,11 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public boolean isCrowdedBy(long connection) {
+        return hosting.clients.crowdsLink(connection);
+    }
+
+    @Override
     public void clientDisconnected(long connection) {
         hosting.clients.disconnected(connection);
     }
@@ -107,12 +113,15 @@ final class Machine implements Kernel {
         for (int steps = 0; steps < budget && !agenda.isEmpty() && !store.isBatchFull(); steps++) {
             Agenda.Task task = agenda.take();
             switch (task.kind()) {
-                case VAT -> steps += hosting.scheduler.run(task.subject(), budget - steps) - 1;
+                case VAT -> steps += hosting.scheduler.run(task.subject(), budget - steps, pressure) - 1;
                 case PLACE -> protocol.forwarding.drain(task.subject());
                 case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
                 case LINGERING -> protocol.retirement.review((int) task.subject());
             }
             protocol.router.endStep();
+            if (pressure.isLate()) {
+                break;
+            }
         }
         return !agenda.isEmpty() || alarms.dueMillis() <= store.timeMillis();
     }
@@ -141,7 +150,7 @@ final class Machine implements Kernel {
     public List<Output> seal() {
         List<Output> outputs = new ArrayList<>();
         protocol.links.seal(outputs);
-        hosting.clients.seal(outputs);
+        hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
         store.flush();
         lazySealMillis = NEVER;
@@ -151,6 +160,11 @@ final class Machine implements Kernel {
     @Override
     public void observe(Observer observer) {
         hosting.observe(observer);
+    }
+
+    @Override
+    public void heed(Pressure source) {
+        pressure = source;
     }
 
     @Override

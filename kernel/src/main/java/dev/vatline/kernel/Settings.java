@@ -31,6 +31,11 @@ public record Settings(
             Duration.ofDays(7).toMillis(),
             Duration.ofDays(1).toMillis());
 
+    /** As {@link #cachedRows}, or fewer if the heap has no room for so many. */
+    public int rowsInMemory() {
+        return (int) Math.min(cachedRows, caps.mostCachedRows());
+    }
+
     /** With the default caps. */
     public Settings(
             int cachedRows,

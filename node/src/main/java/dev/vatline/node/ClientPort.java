@@ -60,6 +60,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     private ClusterMap told;
 
     private Loop.@Nullable Timer reassurance;
+    private long reassuredNanos;
     private long earlyBytes;
     private int idleTicks;
 
@@ -69,6 +70,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
         this.token = token;
         shard = node.shards.getFirst();
         told = node.self.map();
+        reassuredNanos = shard.loop.steadyNanos();
     }
 
     static ClientPort welcome(Node node, Accepted connection, Token token, long mapVersion) {
@@ -97,6 +99,30 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
         } catch (MalformedException e) {
             refuse(Cause.MALFORMED, String.valueOf(e.getMessage()));
         }
+    }
+
+    /** A client whose packet waits cannot have its pings read, and must not take this node for dead. */
+    @Override
+    public boolean isReadyFor(int packetBytes) {
+        int mostBytes = node.tuning.kernel().caps().packetBytes();
+        if (packetBytes > mostBytes) {
+            refuse(
+                    Cause.MALFORMED,
+                    "a request of %d bytes is over the limit of %d that this node's heap allows"
+                            .formatted(packetBytes, mostBytes));
+            return false;
+        }
+        idleTicks = 0;
+        if (shard.loop.steadyNanos() - reassuredNanos > REASSURE_NANOS) {
+            reassuredNanos = shard.loop.steadyNanos();
+            pong();
+        }
+        return stage instanceof Attached attached ? attached.driver.hasRoomForBulk() : stage instanceof Welcomed;
+    }
+
+    @Override
+    public long backlogBytes() {
+        return connection.backlogBytes();
     }
 
     @Override

@@ -62,7 +62,9 @@ public final class NodeProcess implements AutoCloseable {
                 new SecureRandom().nextLong(),
                 Usage::ofThisProcess);
         ClassLoader programs = loaderOf(config.programs());
-        node = Node.start(config.name(), founding, config.tuning(), machine, map -> opener(map, programs), _ -> {});
+        Tuning tuning = config.tuning()
+                .forHeap(Runtime.getRuntime().maxMemory(), founding.layout().kernelsPerNode());
+        node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, programs), _ -> {});
         exporter = exporter(config);
         node.trace(config.tracing().oneIn(), exporter == null ? _ -> {} : exporter::offer);
         try {

@@ -20,11 +20,24 @@ public record Tuning(
         int maxClients) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
 
+    private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
+
     public Tuning with(Settings settings) {
         return new Tuning(settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients);
     }
 
     public Tuning withDeadAfterMillis(long millis) {
         return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients);
+    }
+
+    /** With the limits on memory that fit this heap. */
+    Tuning forHeap(long heapBytes, int kernels) {
+        return new Tuning(
+                kernel.with(kernel.caps().forHeap(heapBytes / kernels)),
+                checkInMillis,
+                deadAfterMillis,
+                warmNodes,
+                secondCopies,
+                (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT));
     }
 }

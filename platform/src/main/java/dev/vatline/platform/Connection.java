@@ -14,6 +14,11 @@ public interface Connection {
     interface Listener {
         void received(Connection connection, byte[] packet);
 
+        /** Asked before a large packet is read into memory, and again every millisecond or so while it waits. */
+        default boolean isReadyFor(int packetBytes) {
+            return true;
+        }
+
         /** Called once, also when the connection could not be made. */
         void closed(Connection connection, String reason);
     }

@@ -1,10 +1,10 @@
 package dev.vatline.runtime;
 
-import dev.vatline.runtime.vat.Backstop;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
 import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.vat.Backstop;
 import dev.vatline.runtime.vat.Code;
 import java.time.Duration;
 
@@ -22,6 +22,7 @@ public final class VatRuntime {
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(int kernel, Settings settings) {
-        return new Backstop(new KernelPrograms(kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis())));
+        return new Backstop(new KernelPrograms(
+                kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis())));
     }
 }

@@ -20,6 +20,7 @@ final class Link {
     final int peer;
     final Outbox outbox;
     private final Settings settings;
+    private final Flight flight;
 
     /** Its key in the set of links that wait for a time. */
     long scheduledMillis = NEVER;
@@ -38,8 +39,10 @@ final class Link {
     private boolean asks;
     private boolean sawGap;
     private boolean waitsForWindow;
+    private boolean isCountedAsDoubtful;
 
-    Link(int peer, Outbox outbox, Settings settings) {
+    Link(int peer, Outbox outbox, Settings settings, Flight flight) {
+        this.flight = flight;
         this.peer = peer;
         this.outbox = outbox;
         this.settings = settings;
@@ -55,9 +58,9 @@ final class Link {
         return owedSinceMillis == NEVER ? 0 : nowMillis - owedSinceMillis;
     }
 
-    /** Whether the link is moving, and one more batch could fill its window, so that later frames would queue. */
-    boolean isCrowded() {
-        return timeouts == 0 && outbox.backlogBytes() > Links.WINDOW_BYTES / 2;
+    /** Whether the link is moving, and has more than this unacknowledged. */
+    boolean isMovingWith(long backlogBytes) {
+        return timeouts == 0 && outbox.backlogBytes() > backlogBytes;
     }
 
     /** Sends what is waiting at the next seal, or lets it wait a little for other traffic. */
@@ -82,7 +85,7 @@ final class Link {
         if (outbox.passed() < outbox.sent()) {
             transmitted = outbox.acknowledged();
             rewoundAt = transmitted;
-            inFlightBytes = 0;
+            setInFlight(0);
             asks = true;
             transmitBy(nowMillis, true);
         }
@@ -96,7 +99,7 @@ final class Link {
 
     void heard(Packet packet, long nowMillis) {
         long before = outbox.acknowledged() + outbox.passed();
-        inFlightBytes = Math.max(0, inFlightBytes - outbox.acknowledge(packet.received(), packet.passed()));
+        setInFlight(Math.max(0, inFlightBytes - outbox.acknowledge(packet.received(), packet.passed())));
         transmitted = Math.max(transmitted, outbox.acknowledged());
         if (outbox.acknowledged() + outbox.passed() > before) {
             owedSinceMillis = outbox.acknowledged() < outbox.sent() ? nowMillis : NEVER;
@@ -133,8 +136,9 @@ final class Link {
             sawGap = false;
             owedBytes = 0;
         }
-        transmitMillis = NEVER;
         waitsForWindow = transmitted < outbox.sent();
+        // No acknowledgment of its own will come to wake a link that is waiting for the others.
+        transmitMillis = waitsForWindow && inFlightBytes == 0 ? nowMillis + Links.CROWDED_MILLIS : NEVER;
         if (owedSinceMillis == NEVER && outbox.acknowledged() < outbox.sent()) {
             owedSinceMillis = nowMillis;
         }
@@ -147,12 +151,21 @@ final class Link {
         List<Bundle> bundles = new ArrayList<>();
         boolean isDoubtful = timeouts > 0;
         long limit = Math.min(inFlightBytes + PACKET_BYTES, isDoubtful ? DOUBTFUL_WINDOW_BYTES : Links.WINDOW_BYTES);
-        while (transmitted < outbox.sent() && inFlightBytes < limit) {
+        while (transmitted < outbox.sent()
+                && inFlightBytes < limit
+                && (outbox.backlogBytes() <= DOUBTFUL_WINDOW_BYTES || !flight.isFull(isDoubtful))) {
             Bundle bundle = outbox.bundleAfter(transmitted);
             bundles.add(bundle);
             transmitted = bundle.lastSequence();
-            inFlightBytes += bundle.bytes().length;
+            setInFlight(inFlightBytes + bundle.bytes().length);
         }
         return bundles;
+    }
+
+    private void setInFlight(long bytes) {
+        flight.add(isCountedAsDoubtful, -inFlightBytes);
+        inFlightBytes = bytes;
+        isCountedAsDoubtful = timeouts > 0;
+        flight.add(isCountedAsDoubtful, bytes);
     }
 }

@@ -14,10 +14,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,28 +33,39 @@ public final class Links {
     public static final int CROWDED_MILLIS = 4;
 
     /** The most that a link sends before it waits for an acknowledgment. */
-    public static final int WINDOW_BYTES = 12 << 20;
+    static final int WINDOW_BYTES = 12 << 20;
+
+    /** Past this much unacknowledged, large senders wait. More would queue in sockets, ahead of others' frames. */
+    private static final int CROWDED_BYTES = 4 << 20;
+
+    /** Past this much, many senders must have come at once, and smaller ones wait too. */
+    private static final int JAMMED_BYTES = CROWDED_BYTES + (1 << 20);
 
     private final int self;
     private final Store store;
     private final Settings settings;
     private final Gate gate;
+    private final Flight flight;
     private final Table<Outbox.Marks> marks;
     private final Table<Bundle> bundles;
     private final Map<Integer, Link> links = new HashMap<>();
     private final List<Link> touched = new ArrayList<>();
+    private final Set<Link> jammed = new HashSet<>();
     private final NavigableSet<Link> waiting = new TreeSet<>(
             Comparator.<Link>comparingLong(link -> link.scheduledMillis).thenComparingInt(link -> link.peer));
     private final Deque<Envelope> local = new ArrayDeque<>();
     private final Encoder encoder = new Encoder(1024);
     private long touchedDueMillis = Long.MAX_VALUE;
     private long nowMillis;
+    private long burstBytes;
+    private int burstReceiver;
 
     public Links(Store store, Settings settings, Gate gate) {
         this.self = store.kernel();
         this.store = store;
         this.settings = settings;
         this.gate = gate;
+        flight = new Flight(settings.caps().leavingBytes());
         marks = store.table(Space.LINKS, Outbox.Marks::write, Outbox.Marks::read);
         bundles = store.table(Space.OUTBOXES, Bundle::write, Bundle::read);
     }
@@ -82,6 +95,21 @@ public final class Links {
         link.transmitBy(nowMillis, isUrgent);
         touch(link);
         return link.outbox.post(self, after);
+    }
+
+    /** Counts a call or an answer toward {@link #takeBurst}. */
+    public void noteSent(int receiver, long bytes) {
+        if (receiver != self) {
+            burstBytes += bytes;
+            burstReceiver = receiver;
+        }
+    }
+
+    /** Where the last frame went, if more than {@code leastBytes} were sent since this was last asked. Otherwise -1. */
+    public int takeBurst(long leastBytes) {
+        int receiver = burstBytes > leastBytes ? burstReceiver : -1;
+        burstBytes = 0;
+        return receiver;
     }
 
     /** Sends the lazy frames to a kernel without delay, as something has come to wait for one. */
@@ -180,6 +208,9 @@ public final class Links {
                 marks.put(link.peer, 0, link.outbox.marks());
             }
             link.transmit(nowMillis, gate, outputs);
+            if (link.isMovingWith(JAMMED_BYTES)) {
+                jammed.add(link);
+            }
             link.isTouched = false;
             link.scheduledMillis = link.dueMillis();
             if (link.scheduledMillis != Long.MAX_VALUE) {
@@ -192,7 +223,16 @@ public final class Links {
 
     /** Whether large senders should hold back, so that others' frames to a kernel do not have to queue behind theirs. */
     public boolean isCrowded(int receiver) {
-        return receiver != self && link(receiver).isCrowded();
+        return receiver != self && link(receiver).isMovingWith(CROWDED_BYTES);
+    }
+
+    public boolean isJammed(int receiver) {
+        return receiver != self && link(receiver).isMovingWith(JAMMED_BYTES);
+    }
+
+    public boolean isAnyJammed() {
+        jammed.removeIf(link -> !link.isMovingWith(JAMMED_BYTES));
+        return !jammed.isEmpty();
     }
 
     /** The size of the sealed frames that a kernel has not acknowledged. */
@@ -219,7 +259,7 @@ public final class Links {
     private Link link(int peer) {
         Link link = links.get(peer);
         if (link == null) {
-            link = new Link(peer, new Outbox(peer, bundles, storedMarks(peer)), settings);
+            link = new Link(peer, new Outbox(peer, bundles, storedMarks(peer)), settings, flight);
             links.put(peer, link);
         }
         return link;

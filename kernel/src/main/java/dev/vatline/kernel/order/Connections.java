@@ -46,8 +46,8 @@ public final class Connections {
     /** A connection with less than this under way is not what crowds a link. */
     private static final int FAIR_SHARE_BYTES = 512 << 10;
 
-    /** The same, once many connections together have filled the link's window. */
-    private static final int SMALL_SHARE_BYTES = 48 << 10;
+    /** The same, once many connections together have jammed the link. */
+    public static final int SMALL_SHARE_BYTES = 48 << 10;
 
     private static final int REVIEW_MILLIS = 250;
     private static final int STEP_WAITERS = 64;
@@ -130,6 +130,7 @@ public final class Connections {
         int connection = actor.connection(kernel);
         long bytes = CALL_BYTES + messageBytes;
         long undeliveredBytes = undeliveredBytes(actor.vat(), connection);
+        links.noteSent(kernel, bytes);
         if (undeliveredBytes > caps.softBytes() || crowdsLink(undeliveredBytes, kernel)) {
             actor.debt().kernel = kernel;
             actor.debt().connection = connection;
@@ -170,6 +171,11 @@ public final class Connections {
         }
         return Math.min(
                 waitsForLink ? Links.CROWDED_MILLIS : REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
+    }
+
+    /** Whether a debt's connection is one of those that crowd a link just now. */
+    public boolean crowdsLink(long vat, Debt debt) {
+        return crowdsLink(undeliveredBytes(vat, debt.connection), debt.kernel);
     }
 
     /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */
@@ -219,10 +225,14 @@ public final class Connections {
                 .toList();
     }
 
+    /** Whether a connection has so much under way that a crowded link slows the objects that send on it. */
+    public boolean isLarge(long vat, int connection) {
+        return undeliveredBytes(vat, connection) > FAIR_SHARE_BYTES;
+    }
+
     private boolean crowdsLink(long undeliveredBytes, int kernel) {
         return undeliveredBytes > SMALL_SHARE_BYTES
-                && links.isCrowded(kernel)
-                && (undeliveredBytes > FAIR_SHARE_BYTES || links.backlogBytes(kernel) > Links.WINDOW_BYTES * 2 / 3);
+                && (undeliveredBytes > FAIR_SHARE_BYTES ? links.isCrowded(kernel) : links.isJammed(kernel));
     }
 
     private long undeliveredBytes(long vat, int connection) {

@@ -4,7 +4,8 @@ import java.util.Objects;
 
 /**
  * The work that is ready, taken in turn. Each task does a small step and joins the end again if it has more, so a long
- * queue anywhere cannot stall the rest, and a crash loses none of it.
+ * queue anywhere cannot stall the rest, and a crash loses none of it. Tasks that are expected to be brief have a lane of
+ * their own, so that they do not wait for a round of all the long ones.
  */
 public final class Agenda {
     /** What a task works on. Stored by position, so new kinds go at the end. */
@@ -26,9 +27,16 @@ public final class Agenda {
     /** One piece of work. */
     public record Task(Kind kind, long subject) {}
 
+    private static final int USUAL_LANE = 0;
+    private static final int BRIEF_LANE = 1;
+
+    /** After this many brief tasks in a row, a usual one has its turn. */
+    private static final int MOST_BRIEF_TASKS = 8;
+
     private final Table<Span> spans;
     private final Table<Task> table;
     private final Queues<Task> tasks;
+    private int briefTasks;
 
     public Agenda(Store store) {
         spans = store.table(Space.AGENDA_SPAN, Span::write, Span::read);
@@ -40,7 +48,11 @@ public final class Agenda {
     }
 
     public void add(Kind kind, long subject) {
-        tasks.push(0, spans.editOrAdd(0, 0, Span::new), new Task(kind, subject));
+        add(USUAL_LANE, new Task(kind, subject));
+    }
+
+    public void addBrief(Kind kind, long subject) {
+        add(BRIEF_LANE, new Task(kind, subject));
     }
 
     public boolean isEmpty() {
@@ -48,10 +60,21 @@ public final class Agenda {
     }
 
     public Task take() {
-        Task task = tasks.pop(0, Objects.requireNonNull(spans.edit(0, 0)));
-        if (isEmpty()) {
-            spans.remove(0, 0);
+        int lane = briefTasks < MOST_BRIEF_TASKS ? BRIEF_LANE : USUAL_LANE;
+        Span span = spans.edit(lane, 0);
+        if (span == null) {
+            lane = BRIEF_LANE + USUAL_LANE - lane;
+            span = Objects.requireNonNull(spans.edit(lane, 0));
+        }
+        briefTasks = lane == BRIEF_LANE ? briefTasks + 1 : 0;
+        Task task = tasks.pop(lane, span);
+        if (span.isEmpty()) {
+            spans.remove(lane, 0);
         }
         return task;
+    }
+
+    private void add(int lane, Task task) {
+        tasks.push(lane, spans.editOrAdd(lane, 0, Span::new), task);
     }
 }

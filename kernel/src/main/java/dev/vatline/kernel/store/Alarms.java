@@ -15,7 +15,9 @@ public final class Alarms {
         /** The connection in the detail needs another look. */
         CONNECTION,
         /** The id is a place that can go on draining. */
-        PLACE
+        PLACE,
+        /** The vat has waited for a crowded link, and joins the agenda again. */
+        VAT
     }
 
     /** One alarm. No two alarms have the same id and deadline. */

@@ -11,9 +11,9 @@ import java.util.function.BiConsumer;
 public enum Space {
     /** No more key. The format's version, the next serial number, the time, and each table's size. See also {@link Restored}. */
     HEADER(0),
-    /** (0, 0): where the agenda starts and ends. */
+    /** (lane, 0): where a lane of the agenda starts and ends. */
     AGENDA_SPAN(1),
-    /** (0, index): a task. */
+    /** (lane, index): a task. */
     AGENDA(2),
     /** (deadline, id): what to do then. */
     ALARMS(3),

@@ -15,7 +15,17 @@ final class Attachment {
     boolean isOver;
     boolean isGreeted;
     long eventsSent;
-    long savedSent;
+
+    /** The size of the events that have been sent on this connection, and that the client has not acknowledged. */
+    long unacknowledgedBytes;
+
+    /** The last request that the client has been told is saved, or -1. */
+    long savedSent = -1;
+
+    /** What it will be told next, once the events up to {@link #eventsBeforeSaved} have been sent. */
+    long savedNext = -1;
+
+    long eventsBeforeSaved;
 
     Attachment(long connection, Principal principal) {
         this.connection = connection;

@@ -1,40 +1,32 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.Output;
-import dev.vatline.kernel.order.Connections;
-import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.session.ToClient;
-import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The kernel's end of its clients' connections. */
 public final class Clients {
-    private static final int PACKET_BYTES = 1 << 20;
-    private static final int EVENT_OVERHEAD_BYTES = 32;
+    /** A client that leaves has heard all that it was waiting for, so it need not be given every result. */
+    private static final int FAREWELL_BYTES = 64 << 10;
 
-    private final Store store;
-    private final Connections charges;
     private final Sessions sessions;
     private final Events events;
     private final Requests requests;
+    private final Reports reports;
     private final Map<Long, Attachment> connections = new HashMap<>();
     private final List<Output> farewells = new ArrayList<>();
-    private final Set<Long> pacedSessions = new LinkedHashSet<>();
-    private long pacedUntilMillis = Long.MAX_VALUE;
 
-    Clients(Store store, Connections charges, Sessions sessions, Events events, Requests requests) {
-        this.store = store;
-        this.charges = charges;
+    Clients(Sessions sessions, Events events, Requests requests, Reports reports) {
+        this.reports = reports;
         this.sessions = sessions;
         this.events = events;
         this.requests = requests;
@@ -61,6 +53,11 @@ public final class Clients {
         }
     }
 
+    public boolean crowdsLink(long connection) {
+        Attachment attachment = connections.get(connection);
+        return attachment != null && !attachment.isOver && reports.crowdsLink(attachment);
+    }
+
     /** After a restore, no process may go on with a session: it may have seen what these rows have not. */
     public void disownAll() {
         sessions.leaveAll();
@@ -68,22 +65,13 @@ public final class Clients {
 
     /** When a seal next has something to tell a client, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
-        return farewells.isEmpty() && events.sessionsWithNews().isEmpty() ? pacedUntilMillis : 0;
+        return farewells.isEmpty() ? reports.dueMillis() : 0;
     }
 
-    public void seal(List<Output> outputs) {
+    public void seal(List<Output> outputs, Pressure pressure) {
         outputs.addAll(farewells);
         farewells.clear();
-        events.sessionsWithNews().addAll(pacedSessions);
-        pacedSessions.clear();
-        pacedUntilMillis = Long.MAX_VALUE;
-        for (long id : events.sessionsWithNews()) {
-            Attachment attachment = sessions.attachment(id);
-            if (attachment != null) {
-                report(attachment, outputs);
-            }
-        }
-        events.sessionsWithNews().clear();
+        reports.seal(outputs, pressure);
     }
 
     private void receive(Attachment attachment, FromClient message) {
@@ -104,12 +92,14 @@ public final class Clients {
             case FromClient.Acknowledge(long event) -> {
                 Session session = sessions.edit(attachment.session);
                 boolean wasFull = !events.hasRoom(session);
+                long bytesBefore = session.eventBytes;
                 events.acknowledge(session, Math.min(event, attachment.eventsSent));
+                attachment.unacknowledgedBytes -= bytesBefore - session.eventBytes;
                 if (wasFull) {
                     sessions.wake(session);
                 }
             }
-            case FromClient.Leave _ -> leave(attachment, "the client has left");
+            case FromClient.Leave _ -> leave(attachment, "the client has left", FAREWELL_BYTES);
         }
     }
 
@@ -118,25 +108,16 @@ public final class Clients {
         if (cut == null) {
             attachment.receipts.add(request.sequence(), requests.run(session, attachment.principal, request));
         } else {
-            leave(attachment, cut.type() + ": " + cut.message());
+            leave(attachment, cut.type() + ": " + cut.message(), Long.MAX_VALUE);
         }
     }
 
     /** Ends an incarnation, after telling it exactly which of its requests were saved. */
-    private void leave(Attachment attachment, String reason) {
+    private void leave(Attachment attachment, String reason, long allowedBytes) {
         Session session = sessions.edit(attachment.session);
-        report(attachment, session.savedRequest, farewells);
+        reports.report(attachment, session.savedRequest, allowedBytes, farewells);
         end(attachment, reason);
         sessions.leave(session);
-    }
-
-    private void report(Attachment attachment, List<Output> outputs) {
-        long waitMillis = attachment.receipts.payOff(attachment.session, charges);
-        if (waitMillis > 0) {
-            pacedSessions.add(attachment.session);
-            pacedUntilMillis = Math.min(pacedUntilMillis, store.timeMillis() + waitMillis);
-        }
-        report(attachment, attachment.receipts.reportable(sessions.peek(attachment.session).savedRequest), outputs);
     }
 
     private void attach(Attachment attachment, FromClient.Attach attach) {
@@ -174,32 +155,6 @@ public final class Clients {
         attachment.eventsSent = session.events.head();
         sessions.connect(session, attachment);
         events.noteNews(session.id);
-    }
-
-    private void report(Attachment attachment, long saved, List<Output> outputs) {
-        Session session = sessions.peek(attachment.session);
-        List<ToClient> messages = new ArrayList<>();
-        if (!attachment.isGreeted) {
-            messages.add(new ToClient.Attached(session.savedRequest));
-        }
-        for (long sizeBytes = 0; attachment.eventsSent < session.events.tail(); ) {
-            if (sizeBytes >= PACKET_BYTES) {
-                outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));
-                messages.clear();
-                sizeBytes = 0;
-            }
-            Event event = events.get(session, ++attachment.eventsSent);
-            messages.add(new ToClient.Numbered(attachment.eventsSent, event));
-            sizeBytes += EVENT_OVERHEAD_BYTES + event.sizeBytes();
-        }
-        if (!attachment.isGreeted || attachment.savedSent < saved) {
-            messages.add(new ToClient.Saved(saved));
-        }
-        attachment.isGreeted = true;
-        attachment.savedSent = saved;
-        if (!messages.isEmpty()) {
-            outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));
-        }
     }
 
     private void end(Attachment attachment, String reason) {

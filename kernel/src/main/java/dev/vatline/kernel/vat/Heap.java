@@ -28,7 +28,7 @@ final class Heap {
     private final RecentRows recent;
 
     Heap(Store store, Settings settings, CLists clists) {
-        recent = new RecentRows(settings.cachedRows());
+        recent = new RecentRows(settings.rowsInMemory());
         this.store = store;
         this.clists = clists;
         states = store.table(Space.STATES, Value::write, Value::read);

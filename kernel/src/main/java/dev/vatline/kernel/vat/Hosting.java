@@ -29,14 +29,18 @@ public final class Hosting {
         failures = new Failures(store, vats, continuations);
         Effects effects = new Effects(store, vats, heap, continuations, protocol);
         Pacing pacing = new Pacing(store, vats, alarms, protocol);
-        turns = new Turns(store, programs, heap, effects, failures, pacing, protocol);
+        turns = new Turns(store, settings.caps(), programs, heap, effects, failures, pacing, protocol);
         Events events = new Events(store, protocol.clists);
         OpenCalls openCalls = new OpenCalls(store, events, protocol);
         SessionRows rows = new SessionRows(store, settings, heap, continuations);
         Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows);
         requests = new Requests(
                 store.kernel(), settings.caps(), vats, effects, sessions, events, openCalls, rows, protocol);
-        clients = new Clients(store, protocol.connections, sessions, events, requests);
+        clients = new Clients(
+                sessions,
+                events,
+                requests,
+                new Reports(store, settings.caps(), protocol.connections, sessions, events));
 
         facts = new VatFacts(store, settings, protocol.links, sessions, failures);
         breaking = new Breaking(vats, pacing, openCalls, protocol);

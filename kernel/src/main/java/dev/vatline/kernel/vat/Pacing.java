@@ -3,7 +3,9 @@ package dev.vatline.kernel.vat;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.order.Actor;
+import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Alarms;
@@ -13,6 +15,7 @@ import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.Names;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * own until its debt is paid, and the rest of its vat goes on.
  */
 final class Pacing {
+    private static final long MOST_DEFERRAL_MILLIS = 2_000;
 
     /** An object that is in debt, or has work left from when it was. It always has one alarm or one notice to come. */
     static final class Pace {
@@ -68,6 +72,38 @@ final class Pacing {
         paces = store.table(Space.PACES, Pace::write, Pace::read);
         calls = new Queues<>(store.table(Space.PACED_CALLS, Call::writeFields, Call::readFields));
         continuations = new Queues<>(store.table(Space.PACED_CONTINUATIONS, (id, out) -> out.name(id), Decoder::name));
+    }
+
+    /**
+     * Makes a vat wait if it is likely to start a burst on a crowded link, and returns whether it did. Debts come only
+     * after a turn, so many vats that start at once would each put one turn ahead of everyone else's frames. And answers
+     * make no debts, so a vat that gives large ones is slowed only here.
+     */
+    boolean defers(Vat vat) {
+        Habits habits = vat.habits;
+        long nowMillis = store.timeMillis();
+        int kernel = habits.burstKernel(nowMillis);
+        boolean mayBurst = kernel == Habits.NO_KERNEL
+                ? !habits.isLight() && !vat.isSession && protocol.links.isAnyJammed()
+                : protocol.links.isCrowded(kernel) && !protocol.connections.isLarge(vat.id, kernel);
+        habits.waitingSinceMillis = habits.waitingSinceMillis == 0 ? nowMillis : habits.waitingSinceMillis;
+        if (mayBurst && nowMillis - habits.waitingSinceMillis < MOST_DEFERRAL_MILLIS) {
+            alarms.set(
+                    nowMillis + Links.CROWDED_MILLIS,
+                    new Alarms.Alarm(Alarms.Kind.VAT, vat.id, store.fresh(Names.Kind.RECORD), 0));
+            return true;
+        }
+        habits.waitingSinceMillis = 0;
+        protocol.links.takeBurst(0);
+        return false;
+    }
+
+    /** Follows each slice that was not deferred. */
+    void noteBurst(Vat vat) {
+        int kernel = protocol.links.takeBurst(Connections.SMALL_SHARE_BYTES);
+        if (kernel != Habits.NO_KERNEL) {
+            vat.habits.burst(kernel, store.timeMillis());
+        }
     }
 
     /** Notes what a turn owes. */

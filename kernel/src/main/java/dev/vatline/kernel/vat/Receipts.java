@@ -41,6 +41,11 @@ final class Receipts {
         return 0;
     }
 
+    /** Whether the latest request that left a debt went to a link that is still crowded. */
+    boolean crowdsLink(long session, Connections connections) {
+        return !owed.isEmpty() && connections.crowdsLink(session, owed.getLast().debt);
+    }
+
     /** The last request that the client may hear is saved. */
     long reportable(long savedRequest) {
         return owed.isEmpty() ? savedRequest : owed.getFirst().first - 1;

@@ -84,7 +84,7 @@ final class Requests {
         Trace trace = sends(request) ? observer.requested(vats.edit(session.id).name, request.trace()) : null;
         Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
         FromClient.Once once = request.once();
-        Outcome.Failure breach = Rules.check(actor, new Rights(session), request.acts(), Outcome.Data.NOTHING);
+        Outcome.Failure breach = Rules.check(caps, actor, new Rights(session), request.acts(), Outcome.Data.NOTHING);
         if (breach == null && once != null) {
             breach = check(once, request.acts());
         }

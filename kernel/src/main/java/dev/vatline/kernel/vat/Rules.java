@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Errors;
@@ -27,6 +28,7 @@ final class Rules {
         String objection(Act.OfClient act);
     }
 
+    private final Caps caps;
     private final Actor actor;
     private final Rights rights;
     private final NameIndex made = new NameIndex();
@@ -34,20 +36,21 @@ final class Rules {
     private long sizeBytes;
     private Outcome.@Nullable Failure breach;
 
-    private Rules(Actor actor, Rights rights) {
+    private Rules(Caps caps, Actor actor, Rights rights) {
+        this.caps = caps;
         this.actor = actor;
         this.rights = rights;
     }
 
     /** The first rule that the acts or the outcome break, or null. */
-    static Outcome.@Nullable Failure check(Actor actor, Rights rights, List<Act> acts, Outcome outcome) {
-        Rules rules = new Rules(actor, rights);
+    static Outcome.@Nullable Failure check(Caps caps, Actor actor, Rights rights, List<Act> acts, Outcome outcome) {
+        Rules rules = new Rules(caps, actor, rights);
         rules.limit("the number of sends and saves", acts.size(), Limits.TURN_ACTS);
         for (int i = 0; i < acts.size() && rules.breach == null; i++) {
             rules.check(acts.get(i));
         }
         rules.check(outcome);
-        rules.limit("the size in bytes of all that is sent and saved", rules.sizeBytes, Limits.TURN_BYTES);
+        rules.limit("the size in bytes of all that is sent and saved", rules.sizeBytes, caps.turnBytes());
         return rules.breach;
     }
 
@@ -150,7 +153,7 @@ final class Rules {
     }
 
     private void check(int valueBytes, long[] references) {
-        limit("a value's size in bytes", valueBytes, Limits.VALUE_BYTES);
+        limit("a value's size in bytes", valueBytes, caps.valueBytes());
         sizeBytes += valueBytes;
         for (long name : references) {
             use(name);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
@@ -49,21 +50,28 @@ public final class Scheduler {
     }
 
     /** Does up to {@code budget} steps of an agenda's task, and returns how many they count as. */
-    public int run(long id, int budget) {
+    public int run(long id, int budget, Pressure pressure) {
         Vat vat = vats.edit(id);
+        if (pacing.defers(vat)) {
+            return 1;
+        }
         long effortLimit = store.effort() + SLICE_EFFORT;
         int steps = 0;
         boolean hasMore;
+        boolean isHeavy;
         do {
             hasMore = vat.isEnding ? ending.step(vat) : step(vat);
             protocol.router.endStep();
             steps++;
-        } while (hasMore && steps < Math.min(budget, SLICE_STEPS) && store.effort() < effortLimit);
+            isHeavy = store.effort() >= effortLimit;
+        } while (hasMore && !isHeavy && steps < Math.min(budget, SLICE_STEPS) && !pressure.isLate());
+        pacing.noteBurst(vat);
+        vat.habits.ran(isHeavy, !hasMore);
         vat.isScheduled = false;
         if (hasMore) {
             vats.wake(vat);
         }
-        return store.effort() < effortLimit ? steps : SLICE_STEPS;
+        return isHeavy ? SLICE_STEPS : steps;
     }
 
     public void ring(Alarms.Alarm alarm) {
@@ -71,6 +79,11 @@ public final class Scheduler {
             case NOTICE -> vats.notice(alarm.vat(), alarm.id());
             case SESSION -> sessions.expire(alarm.vat());
             case PLACE -> protocol.forwarding.drain(alarm.id());
+            case VAT -> {
+                Vat vat = vats.edit(alarm.vat());
+                vat.isScheduled = false;
+                vats.wake(vat);
+            }
             case CONNECTION -> protocol.connections.ring(alarm);
         }
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Reply;
@@ -25,6 +26,7 @@ final class Turns {
     private static final long[] NO_PROMISES = {};
 
     private final Store store;
+    private final Caps caps;
     private final Programs programs;
     private final Heap heap;
     private final Effects effects;
@@ -37,6 +39,7 @@ final class Turns {
 
     Turns(
             Store store,
+            Caps caps,
             Programs programs,
             Heap heap,
             Effects effects,
@@ -44,6 +47,7 @@ final class Turns {
             Pacing pacing,
             Protocol protocol) {
         this.store = store;
+        this.caps = caps;
         this.programs = programs;
         this.heap = heap;
         this.effects = effects;
@@ -121,7 +125,7 @@ final class Turns {
 
         Turn run() {
             Turn turn = programs.run(this);
-            Outcome.Failure breach = Rules.check(actor, this, turn.acts(), turn.outcome());
+            Outcome.Failure breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
             Turn checked = breach == null ? turn : Turn.failed(breach.asRan());
             observer.turnEnded(this, checked.outcome());
             return checked;

@@ -10,6 +10,7 @@ final class Vat {
     final String name;
     final String program;
     final boolean isSession;
+    Habits habits = new Habits();
     Span inbox = new Span();
     Span notices = new Span();
 
@@ -34,6 +35,7 @@ final class Vat {
         inbox.write(out);
         notices.write(out);
         out.number(noticesFirst).number(answerBytes).flag(isScheduled).flag(isEnding);
+        habits.write(out);
     }
 
     static Vat read(Decoder in) {
@@ -44,6 +46,7 @@ final class Vat {
         vat.answerBytes = in.number();
         vat.isScheduled = in.flag();
         vat.isEnding = in.flag();
+        vat.habits = Habits.read(in);
         return vat;
     }
 }

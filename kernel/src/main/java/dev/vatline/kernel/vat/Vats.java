@@ -65,7 +65,11 @@ final class Vats implements Mailboxes {
     void wake(Vat vat) {
         if (!vat.isScheduled) {
             vat.isScheduled = true;
-            agenda.add(Agenda.Kind.VAT, vat.id);
+            if (vat.habits.isBrief()) {
+                agenda.addBrief(Agenda.Kind.VAT, vat.id);
+            } else {
+                agenda.add(Agenda.Kind.VAT, vat.id);
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,9 +34,6 @@ public final class KernelDriver {
     /** Turns in one step. The loop's other kernels and sockets get their turn between steps. */
     private static final int STEP_BUDGET = 512;
 
-    /** Turns that are slow end a step sooner, or a chain of them would keep everyone else's packets unread. */
-    private static final long STEP_NANOS = 2_000_000;
-
     /** With this many batches committing, the next waits a little, and so gathers more. */
     private static final int EAGER_COMMITS = 2;
 
@@ -47,6 +45,9 @@ public final class KernelDriver {
     /** How much input may wait in memory for a log that is not keeping up. */
     private static final long MAX_UNSEALED_BYTES = 16 << 20;
 
+    private static final long BULK_UNSEALED_BYTES = 1 << 20;
+    private static final int SMALL_PACKET_BYTES = 16 << 10;
+    private static final int RESUMED_CLIENTS = 2;
     private static final int PACKET_OVERHEAD_BYTES = 64;
 
     /** Where a kernel's packets and its failure go. */
@@ -61,7 +62,10 @@ public final class KernelDriver {
     public interface Client {
         void deliver(byte[] packet);
 
-        /** Asks for no more packets until the log has caught up, or says that it has. */
+        /** What has been delivered, and has not left yet. */
+        long backlogBytes();
+
+        /** Asks for no more packets for a while, or says that the while is over. */
         void holdBack(boolean isHeld);
 
         /** This kernel no longer runs here. */
@@ -74,13 +78,15 @@ public final class KernelDriver {
     private final Loop loop;
     private final Outlet outlet;
     private final Recorder recorder;
+    private final Gauges gauges;
     private final Map<Long, Client> clients = new LinkedHashMap<>();
-    private final Set<Client> heldBack = new LinkedHashSet<>();
+    private final Set<Long> heldBack = new LinkedHashSet<>();
     private final Runnable step = this::step;
     private final Deque<Runnable> readers = new ArrayDeque<>();
     private List<Runnable> afterNextSeal = new ArrayList<>();
     private long lastConnection;
     private long unsealedBytes;
+    private long unsealedClientBytes;
     private long sealedNanos;
     private int committing;
     private boolean isStepQueued;
@@ -97,7 +103,9 @@ public final class KernelDriver {
         this.loop = loop;
         this.outlet = outlet;
         this.recorder = recorder;
+        gauges = new Gauges(loop, clients);
         kernel.observe(recorder);
+        kernel.heed(gauges);
         queueStep();
     }
 
@@ -124,6 +132,11 @@ public final class KernelDriver {
         return unsealedBytes < MAX_UNSEALED_BYTES;
     }
 
+    /** Whether a client's large packet can be taken now, and not keep small ones waiting for long. */
+    public boolean hasRoomForBulk() {
+        return unsealedClientBytes < BULK_UNSEALED_BYTES && hasRoom();
+    }
+
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receive(int peer, byte[] packet) {
         take(packet, _ -> kernel.receive(peer, packet));
@@ -143,9 +156,11 @@ public final class KernelDriver {
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
+        unsealedClientBytes += packet.length;
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
-        Client client = hasRoom() ? null : clients.get(connection);
-        if (client != null && heldBack.add(client)) {
+        boolean hasRoom = packet.length > SMALL_PACKET_BYTES ? hasRoomForBulk() : hasRoom();
+        Client client = hasRoom && !kernel.isCrowdedBy(connection) ? null : clients.get(connection);
+        if (client != null && heldBack.add(connection)) {
             client.holdBack(true);
         }
     }
@@ -153,7 +168,7 @@ public final class KernelDriver {
     public void disconnect(long connection) {
         Client client = clients.remove(connection);
         if (client != null) {
-            heldBack.remove(client);
+            heldBack.remove(connection);
             tell(_ -> kernel.clientDisconnected(connection));
         }
     }
@@ -198,6 +213,7 @@ public final class KernelDriver {
         }
         List<Client> detached = List.copyOf(clients.values());
         clients.clear();
+        heldBack.clear();
         detached.forEach(Client::detached);
     }
 
@@ -261,23 +277,10 @@ public final class KernelDriver {
         }
     }
 
-    /** Works in slices that double, so quick turns cost few looks at the clock. Returns whether more is ready. */
-    private boolean work() {
-        long startNanos = loop.steadyNanos();
-        for (int slice = 4; slice < STEP_BUDGET; slice *= 2) {
-            if (!kernel.work(slice)) {
-                return false;
-            }
-            if (loop.steadyNanos() - startNanos > STEP_NANOS) {
-                break;
-            }
-        }
-        return true;
-    }
-
     private void advance() {
         kernel.setTime(loop.wallMillis(), loop.steadyMillis());
-        boolean hasMoreWork = work();
+        gauges.startStep();
+        boolean hasMoreWork = kernel.work(STEP_BUDGET);
         if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || !hasRoom()) {
             long gatherNanos = sealedNanos + GATHER_NANOS - loop.steadyNanos();
             isWaitingForLog = committing >= EAGER_COMMITS && gatherNanos > 0 && !hasMoreWork && hasRoom();
@@ -287,6 +290,7 @@ public final class KernelDriver {
                 seal();
             }
         }
+        hasMoreWork |= !heldBack.isEmpty() && hasRoomForBulk() && resumeClients();
         if (hasMoreWork) {
             queueStep();
         } else if (!isWaitingForLog) {
@@ -299,6 +303,7 @@ public final class KernelDriver {
 
     private void seal() {
         List<Output> outputs = kernel.seal();
+        gauges.sealed(outputs);
         if (!readers.isEmpty()) {
             readers.remove().run();
             if (!readers.isEmpty()) {
@@ -312,6 +317,7 @@ public final class KernelDriver {
         }
         List<Runnable> then = waiting;
         unsealedBytes = 0;
+        unsealedClientBytes = 0;
         sealedNanos = loop.steadyNanos();
         committing++;
         Runnable record = recorder.seal();
@@ -325,11 +331,19 @@ public final class KernelDriver {
         } else {
             leadership.commit(committed);
         }
-        if (!heldBack.isEmpty()) {
-            List<Client> resumed = List.copyOf(heldBack);
-            heldBack.clear();
-            resumed.forEach(client -> client.holdBack(false));
+    }
+
+    /** Lets a few clients go on in each step, or their packets would all come at once. Returns whether more could. */
+    private boolean resumeClients() {
+        List<Long> resumed = heldBack.stream()
+                .filter(connection -> !kernel.isCrowdedBy(connection))
+                .limit(RESUMED_CLIENTS)
+                .toList();
+        for (long connection : resumed) {
+            heldBack.remove(connection);
+            Objects.requireNonNull(clients.get(connection)).holdBack(false);
         }
+        return resumed.size() == RESUMED_CLIENTS;
     }
 
     private void release(List<Output> outputs, List<Runnable> then) {
@@ -340,12 +354,7 @@ public final class KernelDriver {
         for (Output output : outputs) {
             switch (output) {
                 case Output.ForKernel packet -> outlet.send(packet);
-                case Output.ForClient packet -> {
-                    Client client = clients.get(packet.connection());
-                    if (client != null) {
-                        client.deliver(packet.packet());
-                    }
-                }
+                case Output.ForClient packet -> gauges.deliver(packet);
             }
         }
         then.forEach(Runnable::run);

@@ -8,6 +8,7 @@ import dev.vatline.platform.tls.Tls;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** A connection that a port took. It is one of the port's strangers until it is admitted. */
 final class AcceptedConnection extends NettyConnection implements Accepted {
@@ -66,6 +67,15 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
             admit();
         }
         listen(acceptor.accepted(this));
+    }
+
+    @Override
+    @Nullable
+    Intake intakeFor(NettyLoop owner, int packetBytes) {
+        if (peer instanceof Peer.Node || packetBytes <= UNADMITTED_PACKET_BYTES) {
+            return super.intakeFor(owner, packetBytes);
+        }
+        return packetBytes > HUGE_PACKET_BYTES ? owner.hugeIntake : owner.largeIntake;
     }
 
     @Override

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel that fails is closed, and its close is heard.
 sealed class NettyConnection implements Connection permits AcceptedConnection {
+    /** More than a link or a log puts in one packet, unless one message is so large. */
+    static final int HUGE_PACKET_BYTES = 2 << 20;
+
     private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final int WRITING_BYTES = 2 * PacketWriter.CHUNK_BYTES;
 
@@ -29,6 +32,9 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
 
     boolean held;
 
+    /** When bytes last came of a packet that an intake has admitted. */
+    long readNanos;
+
     private volatile NettyLoop loop;
     private volatile boolean closing;
     private volatile boolean ended;
@@ -37,6 +43,8 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private @Nullable Listener listener;
     private @Nullable String reason;
     private @Nullable Runnable afterWrites;
+    private @Nullable Intake intake;
+    private boolean waitsForIntake;
     private boolean secured;
     private boolean suspended;
     private boolean delivering;
@@ -150,10 +158,11 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         delivering = true;
         try {
             while (!suspended && !held && !closing && listener != null) {
-                byte[] packet = reader.next();
+                byte[] packet = isWaitingForIntake() ? null : reader.next();
                 if (packet == null) {
                     break;
                 }
+                leaveIntake();
                 listener.received(this, packet);
             }
         } catch (TooLongFrameException | MalformedException refused) {
@@ -169,15 +178,42 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         }
         if (closing) {
             reader.discard();
+            leaveIntake();
         }
         if (inactive) {
             end();
         } else {
-            pauseReading(!closing && (held || reader.needsAdmission()));
+            pauseReading(!closing && (held || waitsForIntake || reader.needsAdmission()));
+        }
+    }
+
+    /** Where a packet of this size waits for memory, or null if it need not. */
+    @Nullable
+    Intake intakeFor(NettyLoop owner, int packetBytes) {
+        return packetBytes > HUGE_PACKET_BYTES ? owner.nodeIntake : null;
+    }
+
+    final boolean isListenerReady() {
+        return !closing && listener != null && listener.isReadyFor(reader.length());
+    }
+
+    private boolean isWaitingForIntake() {
+        if (intake == null && reader.isAtPacket()) {
+            intake = intakeFor(loop, reader.length());
+        }
+        waitsForIntake = intake != null && !intake.admits(this);
+        return waitsForIntake;
+    }
+
+    private void leaveIntake() {
+        if (intake != null) {
+            intake.release(this);
+            intake = null;
         }
     }
 
     private void end() {
+        leaveIntake();
         ended = true;
         closing = true;
         reader.discard();
@@ -282,6 +318,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
             reader.add((ByteBuf) bytes);
+            readNanos = intake == null ? readNanos : loop.steadyNanos();
             if (ended) {
                 reader.discard();
             }

@@ -27,6 +27,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private static final ExecutorService BLOCKING =
             Executors.newCachedThreadPool(new DefaultThreadFactory("vatline-blocking", true));
 
+    /** For large packets from clients, for very large ones from clients, and for very large ones from nodes. */
+    final Intake largeIntake = new Intake(this);
+
+    final Intake hugeIntake = new Intake(this);
+    final Intake nodeIntake = new Intake(this);
+
     private final Rounds rounds;
 
     private NettyLoop(Rounds rounds) {

@@ -37,6 +37,15 @@ final class PacketReader {
                 && unadmittedBytes + length > Accepted.UNADMITTED_PACKET_BYTES;
     }
 
+    /** Whether it has come to a packet, and has read nothing of it but its {@link #length}. */
+    boolean isAtPacket() {
+        return packet == null && readLength() && !needsAdmission();
+    }
+
+    int length() {
+        return length;
+    }
+
     /**
      * The next whole packet, or null if there is none yet.
      *

@@ -19,4 +19,9 @@ final class Counter extends Durable<Void> implements Sink {
     public Promise<Integer> taken() {
         return Promise.of(taken);
     }
+
+    @Override
+    public Promise<byte[]> give(int bytes) {
+        return Promise.of(new byte[bytes]);
+    }
 }

@@ -11,6 +11,7 @@ import dev.vatline.simulator.overload.Flooder.Flood;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,61 @@ class FloodTest {
         assertBarelyDelayed(works, bystander, quiet);
         works.assertDrained();
         assertThat(works.assertAccountedFor(pump, sink, 1_000)).isEqualTo(1_000);
+    }
+
+    @Test
+    void manyVatsThatBurstAtOnceDelayABystanderByLessThanFiftyMilliseconds() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder bystander = works.pumpOn(0);
+        Sink quiet = works.sinkOn(1);
+        assertBarelyDelayed(works, bystander, quiet);
+        List<Flooder> pumps = Stream.generate(() -> works.pumpOn(0)).limit(100).toList();
+        List<Sink> sinks = Stream.generate(() -> works.sinkOn(1)).limit(100).toList();
+
+        for (int i = 0; i < 100; i++) {
+            pumps.get(i).flood(sinks.get(i), new Flood(8, 64 << 10, 8));
+        }
+
+        assertBarelyDelayed(works, bystander, quiet);
+        works.assertDrained();
+        assertThat(works.assertAccountedFor(pumps.getLast(), sinks.getLast(), 8))
+                .isEqualTo(8);
+    }
+
+    @Test
+    void aFloodOfAnswersDelaysABystanderByLessThanFiftyMilliseconds() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder bystander = works.pumpOn(0);
+        Sink quiet = works.sinkOn(1);
+        assertBarelyDelayed(works, bystander, quiet);
+        Sink generous = works.sinkOn(1);
+
+        List<Promise<byte[]>> answers =
+                Stream.generate(() -> generous.give(256 << 10)).limit(200).toList();
+
+        assertBarelyDelayed(works, bystander, quiet);
+        assertThat(answers).allMatch(answer -> works.client.await(answer).length == 256 << 10);
+    }
+
+    @Test
+    void aClientsFloodDelaysABystanderByLessThanFiftyMilliseconds() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder bystander = works.pumpOn(0);
+        Sink quiet = works.sinkOn(1);
+        assertBarelyDelayed(works, bystander, quiet);
+        Sink target = works.sinkOn(1);
+        var client = works.world
+                .clientProcess("flooder", "east", options -> options.withUnsavedBytes(64 << 20))
+                .client();
+        Sink sink = client.await(client.lookup("vat 2", Sink.class));
+
+        for (int number = 1; number <= 56 * 16; number++) {
+            sink.take(number, new byte[64 << 10]);
+        }
+
+        assertBarelyDelayed(works, bystander, quiet);
+        works.world.settle();
+        assertThat(works.client.await(target.taken())).isEqualTo(56 * 16);
     }
 
     private static void assertBarelyDelayed(Waterworks works, Flooder bystander, Sink quiet) {

@@ -9,4 +9,7 @@ interface Sink extends Remote {
     Promise<Void> take(int number, byte[] padding);
 
     Promise<Integer> taken();
+
+    /** An answer of this size. */
+    Promise<byte[]> give(int bytes);
 }

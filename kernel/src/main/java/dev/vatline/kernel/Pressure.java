@@ -1,0 +1,21 @@
+package dev.vatline.kernel;
+
+/** What a kernel cannot see for itself: the time that its work takes, and how fast its clients read. */
+public interface Pressure {
+    Pressure NONE = new Pressure() {};
+
+    /** Whether the present {@link Kernel#work} has gone on for long enough. */
+    default boolean isLate() {
+        return false;
+    }
+
+    /** What has been put out for one client, and is waiting for its socket. */
+    default long unwrittenBytes(long connection) {
+        return 0;
+    }
+
+    /** What has been put out for all clients, and is still in memory. */
+    default long unwrittenBytes() {
+        return 0;
+    }
+}

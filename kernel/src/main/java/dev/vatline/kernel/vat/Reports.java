@@ -1,0 +1,133 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Output;
+import dev.vatline.kernel.Pressure;
+import dev.vatline.kernel.order.Connections;
+import dev.vatline.kernel.session.Event;
+import dev.vatline.kernel.session.ToClient;
+import dev.vatline.kernel.store.Store;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells clients of their events and their saved requests. Events stay in the store until a client's socket can take
+ * them, and large ones take turns, so that neither many clients nor slow ones can fill the heap.
+ */
+final class Reports {
+    private static final int PACKET_BYTES = 1 << 20;
+    private static final int EVENT_OVERHEAD_BYTES = 32;
+
+    /** What a client with small events can be given, however much the others have. */
+    private static final int OWN_BYTES = 16 << 10;
+
+    private static final int SMALL_EVENT_BYTES = 1 << 10;
+    private static final int RETRY_MILLIS = 2;
+
+    private final Store store;
+    private final Caps caps;
+    private final Connections charges;
+    private final Sessions sessions;
+    private final Events events;
+
+    /** Sessions that have more to hear, longest waiting first. */
+    private Set<Long> waiting = new LinkedHashSet<>();
+
+    private long retryMillis = Long.MAX_VALUE;
+
+    Reports(Store store, Caps caps, Connections charges, Sessions sessions, Events events) {
+        this.store = store;
+        this.caps = caps;
+        this.charges = charges;
+        this.sessions = sessions;
+        this.events = events;
+    }
+
+    /** When a seal next has something to tell a client, since the epoch, or Long.MAX_VALUE. */
+    long dueMillis() {
+        return events.sessionsWithNews().isEmpty() ? retryMillis : 0;
+    }
+
+    boolean crowdsLink(Attachment attachment) {
+        return attachment.receipts.crowdsLink(attachment.session, charges);
+    }
+
+    void seal(List<Output> outputs, Pressure pressure) {
+        if (waiting.isEmpty() && events.sessionsWithNews().isEmpty()) {
+            return;
+        }
+        Set<Long> due = waiting;
+        due.addAll(events.sessionsWithNews());
+        events.sessionsWithNews().clear();
+        waiting = new LinkedHashSet<>();
+        retryMillis = Long.MAX_VALUE;
+        List<Long> served = new ArrayList<>();
+        long sharedBytes = Math.min(4L * PACKET_BYTES, caps.leavingBytes() - pressure.unwrittenBytes());
+        for (long id : due) {
+            Attachment attachment = sessions.attachment(id);
+            if (attachment == null) {
+                continue;
+            }
+            Session session = sessions.peek(id);
+            long waitMillis = attachment.receipts.payOff(id, charges);
+            long allowedBytes = sharedBytes > 0 ? PACKET_BYTES : hasSmallEvents(attachment, session) ? OWN_BYTES : 0;
+            long givenBytes = report(
+                    attachment,
+                    attachment.receipts.reportable(session.savedRequest),
+                    allowedBytes - pressure.unwrittenBytes(attachment.connection),
+                    outputs);
+            sharedBytes -= givenBytes;
+            waitMillis = attachment.eventsSent < session.events.tail() ? RETRY_MILLIS : waitMillis;
+            if (waitMillis > 0) {
+                (givenBytes > 0 ? served : waiting).add(id);
+                retryMillis = Math.min(retryMillis, store.timeMillis() + waitMillis);
+            }
+        }
+        waiting.addAll(served);
+    }
+
+    /** Gives a client its events until they pass {@code allowedBytes}, and returns their size. */
+    long report(Attachment attachment, long saved, long allowedBytes, List<Output> outputs) {
+        Session session = sessions.peek(attachment.session);
+        if (attachment.savedSent == attachment.savedNext) {
+            attachment.savedNext = Math.max(saved, attachment.savedSent);
+            attachment.eventsBeforeSaved = session.events.tail();
+        }
+        List<ToClient> messages = new ArrayList<>();
+        if (!attachment.isGreeted) {
+            messages.add(new ToClient.Attached(session.savedRequest));
+            attachment.isGreeted = true;
+        }
+        long givenBytes = 0;
+        for (long packedBytes = 0; attachment.eventsSent < session.events.tail() && givenBytes < allowedBytes; ) {
+            if (givenBytes - packedBytes >= PACKET_BYTES) {
+                outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));
+                messages.clear();
+                packedBytes = givenBytes;
+            }
+            Event event = events.get(session, ++attachment.eventsSent);
+            messages.add(new ToClient.Numbered(attachment.eventsSent, event));
+            attachment.unacknowledgedBytes += event.sizeBytes();
+            givenBytes += EVENT_OVERHEAD_BYTES + event.sizeBytes();
+        }
+        if (attachment.eventsSent == session.events.tail()) {
+            attachment.savedNext = Math.max(saved, attachment.savedNext);
+        }
+        // A client must hear that a request was refused before it hears that it is saved.
+        if (attachment.eventsSent >= attachment.eventsBeforeSaved && attachment.savedSent < attachment.savedNext) {
+            messages.add(new ToClient.Saved(attachment.savedNext));
+            attachment.savedSent = attachment.savedNext;
+        }
+        if (!messages.isEmpty()) {
+            outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));
+        }
+        return givenBytes;
+    }
+
+    private static boolean hasSmallEvents(Attachment attachment, Session session) {
+        long unsentEvents = session.events.tail() - attachment.eventsSent;
+        return session.eventBytes - attachment.unacknowledgedBytes <= OWN_BYTES + unsentEvents * SMALL_EVENT_BYTES;
+    }
+}
