@@ -114,14 +114,12 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending) {
-        return read(() -> store.scan(from, to, limit, descending, false));
+        return scan(from, to, limit, descending, Long.MAX_VALUE);
     }
 
     @Override
-    public List<byte[]> keys(byte[] from, byte[] to, int limit, boolean descending) {
-        return read(() -> store.scan(from, to, limit, descending, true)).stream()
-                .map(Row::key)
-                .toList();
+    public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
+        return read(() -> store.scan(from, to, limit, descending, valueBytes));
     }
 
     @Override

@@ -19,13 +19,16 @@ public interface Rows {
     /** Up to {@code limit} rows with {@code from <= key < to}, from the lowest key or from the highest. */
     List<Row> scan(byte[] from, byte[] to, int limit, boolean descending);
 
-    /** The keys of a {@link #scan}. A store that has rows on disk should not hold all their values at once. */
-    default List<byte[]> keys(byte[] from, byte[] to, int limit, boolean descending) {
-        return scan(from, to, limit, descending).stream().map(Row::key).toList();
+    /**
+     * A scan in which, once the values have come to {@code valueBytes}, further rows may have empty ones. A store that has
+     * rows on disk should not hold all their values at once.
+     */
+    default List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
+        return scan(from, to, limit, descending);
     }
 
     default List<byte[]> keys(byte[] from, byte[] to, int limit) {
-        return keys(from, to, limit, false);
+        return scan(from, to, limit, false, 0).stream().map(Row::key).toList();
     }
 
     /** Writes a key that is known to be absent. If it is deleted before a checkpoint, the checkpoint never sees it. */

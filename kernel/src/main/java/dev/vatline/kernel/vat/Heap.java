@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -62,12 +63,13 @@ final class Heap {
         return scan(key(owner, from), key(owner, to), limit, descending);
     }
 
-    /** As {@link Delivery#rows}. A row's size is not known until it is read, so they are read one at a time. */
+    /** As {@link Delivery#rows}. The store counts bytes in its own way, so it may leave out a few values that are needed. */
     List<Delivery.SavedRow> page(long owner, byte[] from, byte[] to, int limit, boolean descending) {
         List<Delivery.SavedRow> page = new ArrayList<>();
         long pageBytes = 0;
-        for (byte[] key : store.rows().keys(key(owner, from), key(owner, to), limit, descending)) {
-            page.add(savedRow(key, Objects.requireNonNull(store.rows().get(key))));
+        for (Rows.Row row : store.rows().scan(key(owner, from), key(owner, to), limit, descending, Limits.PAGE_BYTES)) {
+            byte[] value = row.value().length > 0 ? row.value() : store.rows().get(row.key());
+            page.add(savedRow(row.key(), Objects.requireNonNull(value)));
             pageBytes += page.getLast().sizeBytes();
             if (pageBytes >= Limits.PAGE_BYTES) {
                 break;

@@ -45,12 +45,14 @@ final class Merge {
         }));
     }
 
-    List<Row> take(int limit, boolean keysOnly) {
+    List<Row> take(int limit, long valueBytes) {
         List<Row> rows = new ArrayList<>();
+        long room = valueBytes;
         Cell cell = null;
         while (rows.size() < limit && (cell = next(cell)) != null) {
             if (cell.value != null) {
-                rows.add(new Row(cell.key(), keysOnly ? new byte[0] : cell.value));
+                rows.add(new Row(cell.key(), room > 0 ? cell.value : new byte[0]));
+                room -= cell.value.length;
             }
         }
         return rows;

@@ -85,15 +85,15 @@ public final class Store {
         return checkpoint != null && mark.spaces().get(probe.space()) ? checkpoint.get(key) : null;
     }
 
-    /** With {@code keysOnly}, each row has an empty value, so that large ones are not all held at once. */
-    public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, boolean keysOnly) {
+    /** Once the values have come to {@code valueBytes}, further rows have empty ones. */
+    public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
         tails.settle(from[0] & 0xFF);
         byte[] start = gaps.skip(from);
         if (limit <= 0 || start[0] != from[0] || Arrays.compareUnsigned(start, to) >= 0) {
             return List.of();
         }
         byte[] end = to[0] == from[0] ? to : new byte[] {(byte) (from[0] + 1)};
-        List<Row> rows = merge(start, end, limit, descending, keysOnly);
+        List<Row> rows = merge(start, end, limit, descending, valueBytes);
         if (!descending) {
             gaps.found(from, rows.isEmpty() ? end : rows.getFirst().key());
         }
@@ -190,7 +190,7 @@ public final class Store {
                 || loggedBytes >= tuning.checkpointBytes();
     }
 
-    private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, boolean keysOnly) {
+    private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
         int space = from[0] & 0xFF;
         Merge merge = new Merge(descending);
         merge.add(active.scan(from, to, descending));
@@ -198,11 +198,11 @@ public final class Store {
             merge.add(frozen.layer.scan(from, to, descending));
         }
         if (checkpoint == null || !mark.spaces().get(space)) {
-            return merge.take(limit, keysOnly);
+            return merge.take(limit, valueBytes);
         }
         try (Checkpoint.Cursor cursor = checkpoint.scan(from, to, descending)) {
             merge.add(cursor);
-            return merge.take(limit, keysOnly);
+            return merge.take(limit, valueBytes);
         }
     }
 
