@@ -84,6 +84,7 @@ class OperationsIT {
             assertThat(deposits.get()).isPositive();
             dismissAFailure(teller, account);
             assertThat(attempt("token", "revoke", "admin").output).contains("the token that this command uses");
+            assertThat(attempt("token", "revoke", "taller").output).contains("no token named taller");
             assertThat(operate("token", "revoke", "teller")).contains("on every node");
             assertThat(teller.ended().get().getMessage()).contains("revoked");
         }

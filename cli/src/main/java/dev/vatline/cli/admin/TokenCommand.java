@@ -7,6 +7,7 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.runtime.Grant;
 import java.io.IOException;
@@ -116,16 +117,16 @@ public final class TokenCommand {
         String ownDigest = Tokens.digest(cluster.operatorOptions().token());
         List<String> unaware;
         try (Operator operator = new Operator(cluster)) {
-            if (operator.ask(new AdminRequest.ListTokens(), AdminReply.Tokens.class).tokens().stream()
-                    .anyMatch(
-                            token -> token.name().equals(name) && token.digest().equals(ownDigest))) {
+            Token token = charter(operator).tokens().stream()
+                    .filter(known -> known.name().equals(name))
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException("there is no token named " + name));
+            if (token.digest().equals(ownDigest)) {
                 throw new IllegalArgumentException(name + " is the token that this command uses. Revoke it with another"
                         + " that can administer, which also shows that the other works");
             }
             operator.amend(new Amendment.Revoke(name));
-            long version = operator.ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
-                    .charter()
-                    .version();
+            long version = charter(operator).version();
             unaware = operator.await(reports -> reports.nodesBehind(version).isEmpty(), CONFIRMING)
                     .nodesBehind(version);
         }
@@ -135,6 +136,11 @@ public final class TokenCommand {
                     + ". `vatline status` lists them until they have");
         }
         System.out.println("Revoked the token " + name + " on every node.");
+    }
+
+    private static Charter charter(Operator operator) {
+        return operator.ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
+                .charter();
     }
 
     /** Returns the secret's digest. */

@@ -137,9 +137,7 @@ final class Amender {
     }
 
     private void revoke(String name) throws Objection {
-        if (!draft.tokens.removeIf(token -> token.name().equals(name))) {
-            throw new Objection("there is no token named %s".formatted(Labels.printable(name)));
-        }
+        draft.tokens.removeIf(token -> token.name().equals(name));
         if (draft.tokens.stream().noneMatch(token -> token.grant().administer())) {
             throw new Objection("%s is the last token that can administer: create another first".formatted(name));
         }

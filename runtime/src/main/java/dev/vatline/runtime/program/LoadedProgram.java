@@ -117,6 +117,9 @@ public final class LoadedProgram implements Code {
             meter.checkTotal((double) initializersBytes);
             checkBudget();
             return type;
+        } catch (OutOfMemoryError full) {
+            // Another thread may have filled the heap, so that is no reason to refuse a program.
+            throw full;
         } catch (ClassNotFoundException | Error error) {
             Throwable cause = error.getClass() == ExceptionInInitializerError.class
                     ? Objects.requireNonNullElse(error.getCause(), error)

@@ -62,6 +62,7 @@ public final class Meter {
     private long allocatedBeforeBytes;
     private Duration processorTime = MAX_PROCESSOR_TIME;
     private volatile @Nullable Verdict verdict;
+    private volatile boolean wasForced;
 
     /** The steps so far are this, less {@link #untilCheck}. */
     private long stepsAtCheck;
@@ -91,6 +92,11 @@ public final class Meter {
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void end() {
         turn = (turn + 1) & ~1;
+        if (wasForced) {
+            wasForced = false;
+            // The JVM interrupts a thread that it stops, and that would close the next file that the thread reads.
+            var _ = Thread.interrupted();
+        }
     }
 
     long turn() {
@@ -118,6 +124,11 @@ public final class Meter {
             verdict = new Verdict(judged, reason);
         }
         return reason;
+    }
+
+    /** On the watchdog's thread, while this one is suspended. */
+    void noteForced() {
+        wasForced = true;
     }
 
     /** Starts a method, and returns its depth. */

@@ -88,6 +88,7 @@ final class Metering implements CodeTransform {
     public void atStart(CodeBuilder out) {
         meterSlot = out.allocateLocal(TypeKind.REFERENCE);
         depthSlot = out.allocateLocal(TypeKind.INT);
+        code.elementStream().filter(LineNumber.class::isInstance).limit(1).forEach(out::with);
         out.invokestatic(METER, "current", MethodTypeDesc.of(METER))
                 .dup()
                 .astore(meterSlot)

@@ -2,6 +2,7 @@ package dev.vatline.runtime.program;
 
 import java.lang.classfile.*;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.LineNumber;
 import java.lang.constant.*;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,10 +18,12 @@ final class MethodReferences implements ClassTransform {
     /** Among the factory's arguments. */
     private static final int TARGET_INDEX = 1;
 
-    private record Bridge(String name, MethodTypeDesc type, DirectMethodHandleDesc target) {}
+    private record Bridge(String name, MethodTypeDesc type, DirectMethodHandleDesc target, int line) {}
 
     private final ClassModel model;
     private final List<Bridge> bridges = new ArrayList<>();
+
+    private int line;
 
     private MethodReferences(ClassModel model) {
         this.model = model;
@@ -55,6 +58,9 @@ final class MethodReferences implements ClassTransform {
     }
 
     private void redirect(CodeBuilder out, CodeElement element) {
+        if (element instanceof LineNumber number) {
+            line = number.line();
+        }
         DirectMethodHandleDesc target = element instanceof InvokeDynamicInstruction made ? targetInJdk(made) : null;
         if (target == null || !(element instanceof InvokeDynamicInstruction site)) {
             out.with(element);
@@ -65,7 +71,7 @@ final class MethodReferences implements ClassTransform {
         for (int i = 0; i < site.typeSymbol().parameterCount(); i++) {
             type = type.changeParameterType(i, site.typeSymbol().parameterType(i));
         }
-        Bridge bridge = new Bridge("reference-" + bridges.size(), type, target);
+        Bridge bridge = new Bridge("reference-" + bridges.size(), type, target, line);
         bridges.add(bridge);
         ConstantDesc[] arguments = site.bootstrapArgs().toArray(ConstantDesc[]::new);
         arguments[TARGET_INDEX] = MethodHandleDesc.ofMethod(
@@ -81,6 +87,7 @@ final class MethodReferences implements ClassTransform {
 
     private static void write(Bridge bridge, CodeBuilder out) {
         DirectMethodHandleDesc target = bridge.target();
+        out.lineNumber(bridge.line());
         if (target.kind() == DirectMethodHandleDesc.Kind.CONSTRUCTOR) {
             out.new_(target.owner()).dup();
         }

@@ -69,10 +69,15 @@ final class Watch {
         } else if (nanos - callerSeenNanos >= STUCK_NANOS) {
             Meter.TurnAborted error = new Meter.TurnAborted(excess);
             error.setStackTrace(stack);
-            Stopper.stopIf(
-                    thread,
-                    () -> meter.turn() == turn && seen.equals(SafePlaces.callerIn(thread.getStackTrace())),
-                    error);
+            Stopper.stopIf(thread, () -> isStillIn(seen), error);
         }
+    }
+
+    private boolean isStillIn(List<StackTraceElement> call) {
+        boolean isThere = meter.turn() == turn && call.equals(SafePlaces.callerIn(thread.getStackTrace()));
+        if (isThere) {
+            meter.noteForced();
+        }
+        return isThere;
     }
 }

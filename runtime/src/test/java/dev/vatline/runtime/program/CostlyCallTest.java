@@ -105,7 +105,7 @@ class CostlyCallTest {
             load factor | var map = new HashMap<Integer, Integer>(1, 1e-9f); for (int i = 0; i < 40; i++) map.put(i, i);
             processor   | var texts = new ArrayList<String>(); String a = big(), b = big(); for (int i = 0; i < 200_000; i++) texts.add(i % 3 == 0 ? a : b); texts.sort(null);
             undone      | new HashSet<>(colliding(200_000));
-            processor   | Set.copyOf(IntStream.range(0, 200_000).mapToObj(n -> (long) n << 32 ^ n).collect(Collectors.toSet()));
+            undone      | Set.copyOf(IntStream.range(0, 200_000).mapToObj(n -> (long) n << 32 ^ n).collect(Collectors.toSet()));
             processor   | Function<Object, Object> f = Function.identity(); for (int i = 0; i < 60; i++) f = f.andThen(f); f.apply(1);
             processor   | Function<Object, Object> f = x -> x; for (int i = 0; i < 60; i++) f = f.andThen(f); for (int i = 0; i < 1500; i++) f = f.andThen(x -> x); f.apply(1);
             processor   | endless().compare(1, 1);
@@ -146,6 +146,8 @@ class CostlyCallTest {
                     Throwable failure = catchThrowable(() -> bench.ask(job, "run"));
                     program.limitProcessorTime(Meter.MAX_PROCESSOR_TIME);
                     assertThat(failure).hasMessageContainingAll("TurnAborted", reason);
+                    assertThat(failure).hasMessageNotContaining(":-1)");
+                    assertThat(Thread.interrupted()).isFalse();
                     assertThat(bench.ask(job, "count")).isEqualTo(0L);
                     long before = (Long) bench.ask(neighbour, "count");
                     bench.ask(neighbour, "run");

@@ -139,7 +139,9 @@ class IsolationTest {
     void aRunawayTurnIsUndoneAndTheNextOneRuns(String body, String members, String reason) {
         Bench bench = bench(program(body, members));
         long job = bench.create("app.App");
-        assertThatThrownBy(() -> bench.ask(job, "run")).hasMessageContainingAll("TurnAborted", reason, "(App.java:");
+        assertThatThrownBy(() -> bench.ask(job, "run"))
+                .hasMessageContainingAll("TurnAborted", reason)
+                .hasMessageFindingMatch("\\(App.java:[46]\\)");
         assertThat(bench.ask(job, "count")).isEqualTo(0L);
     }
 

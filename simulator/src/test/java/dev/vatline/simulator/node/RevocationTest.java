@@ -95,6 +95,11 @@ class RevocationTest {
                 .containsExactly("admin");
     }
 
+    @Test
+    void aRevocationWhoseAnswerWasLostCanBeAskedForAgain() {
+        assertThat(revoke()).isEqualTo(revoke());
+    }
+
     private long revoke() {
         operator.amend(new Amendment.Revoke(LEAKED.name()));
         return ((AdminReply.Chartered) operator.ask(new AdminRequest.ReadCharter()))
