@@ -43,10 +43,10 @@ public interface Kernel {
     void receiveFromClient(long connection, byte[] packet);
 
     /**
-     * Whether a client's packets should wait in its socket, as they would queue on a link ahead of others' frames. This
-     * ends by itself, when the link drains or times out.
+     * Whether a client's packets should wait in its socket, as they would only queue for a link or a busy vat. This ends
+     * by itself, whatever the client and the programs do.
      */
-    boolean isCrowdedBy(long connection);
+    boolean isClientAhead(long connection);
 
     void clientDisconnected(long connection);
 

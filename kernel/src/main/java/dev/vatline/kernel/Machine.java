@@ -95,8 +95,8 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public boolean isCrowdedBy(long connection) {
-        return hosting.clients.crowdsLink(connection);
+    public boolean isClientAhead(long connection) {
+        return hosting.clients.isAhead(connection);
     }
 
     @Override

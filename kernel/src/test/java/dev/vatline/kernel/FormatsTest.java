@@ -82,7 +82,7 @@ class FormatsTest {
                 new Frame.Splice(OBJECT, TICKET, Frame.Splice.UNTIL_CLOSED),
                 new Frame.Resolve(RESOLVER, new Resolution.Onward(PROMISE, 16, POSITION)),
                 new Frame.Resolve(RESOLVER, new Answer(new Outcome.Reference(OBJECT), List.of(OF_OBJECT), VIA)),
-                new Frame.Credit(CHARGE));
+                new Frame.Credit(CHARGE, true));
     }
 
     @ParameterizedTest

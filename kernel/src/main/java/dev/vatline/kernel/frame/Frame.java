@@ -57,8 +57,8 @@ public sealed interface Frame
     /** Uses a resolver. */
     record Resolve(long target, Resolution resolution) implements Frame {}
 
-    /** Tells a source that a call which was charged to it has been delivered or rejected. */
-    record Credit(Charge charge) implements Frame {}
+    /** Tells a source that a call which was charged to it has been delivered or rejected, and whether to wait. */
+    record Credit(Charge charge, boolean isBehind) implements Frame {}
 
     default void write(Encoder out) {
         switch (this) {
@@ -79,7 +79,10 @@ public sealed interface Frame
             case Splice splice ->
                 out.tag(5).name(splice.target).name(splice.ticket).number(splice.calls);
             case Resolve resolve -> resolve.resolution.write(out.tag(6).name(resolve.target));
-            case Credit(Charge charge) -> charge.write(out.tag(7));
+            case Credit(Charge charge, boolean isBehind) -> {
+                charge.write(out.tag(7));
+                out.flag(isBehind);
+            }
         }
     }
 
@@ -93,7 +96,7 @@ public sealed interface Frame
             case 4 -> new Close(in.name(), in.flag(), in.name(), in.choice(Reach.values()), in.names());
             case 5 -> new Splice(in.name(), in.name(), in.amount());
             case 6 -> new Resolve(in.name(), Resolution.read(in));
-            case 7 -> new Credit(Charge.read(in));
+            case 7 -> new Credit(Charge.read(in), in.flag());
             default -> throw Decoder.unknown("frame", tag);
         };
     }

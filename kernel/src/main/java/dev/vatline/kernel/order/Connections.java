@@ -56,6 +56,9 @@ public final class Connections {
         long undeliveredBytes;
         boolean isCut;
 
+        /** Until when its calls are taken to queue for a vat that is behind, unless a later credit says otherwise. */
+        long behindUntilMillis;
+
         /** When it is next looked at, or zero. */
         long reviewMillis;
 
@@ -66,7 +69,7 @@ public final class Connections {
         Roster<Long> fearingCut = new Roster<>();
 
         void write(Encoder out) {
-            out.number(undeliveredBytes).flag(isCut).number(reviewMillis);
+            out.number(undeliveredBytes).flag(isCut).number(behindUntilMillis).number(reviewMillis);
             wantingRoom.write(out, (name, to) -> to.name(name));
             fearingCut.write(out, (name, to) -> to.name(name));
         }
@@ -75,6 +78,7 @@ public final class Connections {
             Connection connection = new Connection();
             connection.undeliveredBytes = in.number();
             connection.isCut = in.flag();
+            connection.behindUntilMillis = in.number();
             connection.reviewMillis = in.number();
             connection.wantingRoom = Roster.read(in, Decoder::name);
             connection.fearingCut = Roster.read(in, Decoder::name);
@@ -129,9 +133,8 @@ public final class Connections {
     Charge charge(Actor actor, int kernel, long messageBytes) {
         int connection = actor.connection(kernel);
         long bytes = CALL_BYTES + messageBytes;
-        long undeliveredBytes = undeliveredBytes(actor.vat(), connection);
-        links.noteSent(kernel, bytes);
-        if (undeliveredBytes > caps.softBytes() || crowdsLink(undeliveredBytes, kernel)) {
+        Connection row = connections.peek(actor.vat(), connection);
+        if ((row != null && row.undeliveredBytes > caps.softBytes()) || isAhead(actor.vat(), row, kernel)) {
             actor.debt().kernel = kernel;
             actor.debt().connection = connection;
             actor.debt().bytes += bytes;
@@ -147,10 +150,11 @@ public final class Connections {
         return charge;
     }
 
-    void credit(Charge charge) {
+    void credit(Charge charge, boolean isBehind) {
         Connection row = connections.edit(charge.vat(), charge.connection());
         if (row != null) {
             row.undeliveredBytes -= charge.bytes();
+            row.behindUntilMillis = isBehind ? store.timeMillis() + REVIEW_MILLIS : 0;
             review(charge.vat(), charge.connection(), row);
         }
     }
@@ -158,8 +162,8 @@ public final class Connections {
     /** Pays a debt off for the time that has passed, and returns how long to wait before trying again, or zero. */
     public long payOff(long vat, Debt debt) {
         long undeliveredBytes = undeliveredBytes(vat, debt.connection);
-        boolean waitsForLink = crowdsLink(undeliveredBytes, debt.kernel);
-        double crowding = waitsForLink ? 2 : (double) undeliveredBytes / (double) caps.softBytes();
+        boolean isAhead = isAhead(vat, debt);
+        double crowding = isAhead ? 2 : (double) undeliveredBytes / (double) caps.softBytes();
         double bytesPerMilli =
                 (double) caps.slowestBytesPerSecond() / 1000 * StrictMath.pow(2, HALVINGS * Math.max(0, 2 - crowding));
         long paid = crowding <= 1
@@ -169,13 +173,12 @@ public final class Connections {
             debt.bytes = Math.max(0, debt.bytes - paid);
             debt.paidUntilMillis = store.timeMillis();
         }
-        return Math.min(
-                waitsForLink ? Links.CROWDED_MILLIS : REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
+        return Math.min(isAhead ? Links.CROWDED_MILLIS : REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
     }
 
-    /** Whether a debt's connection is one of those that crowd a link just now. */
-    public boolean crowdsLink(long vat, Debt debt) {
-        return crowdsLink(undeliveredBytes(vat, debt.connection), debt.kernel);
+    /** Whether a debt's source is ahead of something that is moving, and that will catch up by itself. */
+    public boolean isAhead(long vat, Debt debt) {
+        return isAhead(vat, connections.peek(vat, debt.connection), debt.kernel);
     }
 
     /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */
@@ -228,6 +231,13 @@ public final class Connections {
     /** Whether a connection has so much under way that a crowded link slows the objects that send on it. */
     public boolean isLarge(long vat, int connection) {
         return undeliveredBytes(vat, connection) > FAIR_SHARE_BYTES;
+    }
+
+    /** It can be ahead of its own reading of answers, of the vats that it calls, or of its link. */
+    private boolean isAhead(long vat, @Nullable Connection row, int kernel) {
+        return mailboxes.isBehindWithAnswers(vat)
+                || (row != null
+                        && (row.behindUntilMillis > store.timeMillis() || crowdsLink(row.undeliveredBytes, kernel)));
     }
 
     private boolean crowdsLink(long undeliveredBytes, int kernel) {

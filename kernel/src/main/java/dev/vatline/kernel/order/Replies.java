@@ -64,8 +64,13 @@ public final class Replies {
 
     /** Lets a call's source know, in good time, that it is no longer under way. */
     public void credit(@Nullable Charge charge) {
+        credit(charge, false);
+    }
+
+    /** {@code isBehind} asks the source to wait, since the vat that got the call has too many others. */
+    public void credit(@Nullable Charge charge, boolean isBehind) {
         if (charge != null) {
-            links.post(Names.maker(charge.vat()), Fence.NONE, false).fill(new Frame.Credit(charge));
+            links.post(Names.maker(charge.vat()), Fence.NONE, false).fill(new Frame.Credit(charge, isBehind));
         }
     }
 

@@ -2,7 +2,6 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
-import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Gate;
@@ -112,7 +111,7 @@ public final class Router {
             case Frame.Splice _ -> {}
             case Frame.Resolved resolved -> resolved(resolved);
             case Frame.Resolve resolve -> resolve(resolve);
-            case Frame.Credit(Charge charge) -> connections.credit(charge);
+            case Frame.Credit credit -> connections.credit(credit.charge(), credit.isBehind());
         }
     }
 

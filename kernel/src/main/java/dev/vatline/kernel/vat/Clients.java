@@ -53,9 +53,9 @@ public final class Clients {
         }
     }
 
-    public boolean crowdsLink(long connection) {
+    public boolean isAhead(long connection) {
         Attachment attachment = connections.get(connection);
-        return attachment != null && !attachment.isOver && reports.crowdsLink(attachment);
+        return attachment != null && !attachment.isOver && reports.isAhead(attachment);
     }
 
     /** After a restore, no process may go on with a session: it may have seen what these rows have not. */

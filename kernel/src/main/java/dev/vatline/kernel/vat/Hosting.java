@@ -22,7 +22,7 @@ public final class Hosting {
     private final Requests requests;
 
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
-        Vats vats = new Vats(store, agenda);
+        Vats vats = new Vats(store, settings, agenda);
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::recordUnobserved);
         Heap heap = new Heap(store, settings, protocol.clists);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);

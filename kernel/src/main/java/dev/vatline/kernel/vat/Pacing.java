@@ -37,11 +37,14 @@ final class Pacing {
 
         long alarmMillis;
 
+        /** Whether a continuation has added to the debt. Until one does, they need not wait. */
+        boolean slowsContinuations;
+
         void write(Encoder out) {
             debt.write(out);
             calls.write(out);
             continuations.write(out);
-            out.number(continuationsFirst).number(alarmMillis);
+            out.number(continuationsFirst).number(alarmMillis).flag(slowsContinuations);
         }
 
         static Pace read(Decoder in) {
@@ -51,6 +54,7 @@ final class Pacing {
             pace.continuations = Span.read(in);
             pace.continuationsFirst = in.number();
             pace.alarmMillis = in.number();
+            pace.slowsContinuations = in.flag();
             return pace;
         }
     }
@@ -106,8 +110,13 @@ final class Pacing {
         }
     }
 
+    /** Whether those who call a vat should wait, as it is one of those that keep this kernel behind. */
+    boolean isBehind(Vat vat) {
+        return vats.isBehind() && !vat.habits.isBrief();
+    }
+
     /** Notes what a turn owes. */
-    void charge(Actor actor) {
+    void charge(Actor actor, boolean isContinuation) {
         if (actor.debt().isPaid()) {
             return;
         }
@@ -118,6 +127,7 @@ final class Pacing {
             vats.notice(actor.vat(), actor.object());
         }
         pace.debt.add(actor.debt());
+        pace.slowsContinuations |= isContinuation;
     }
 
     /** Keeps a call if its object is being paced, and returns whether it did. */
@@ -131,11 +141,12 @@ final class Pacing {
     }
 
     boolean holdsBack(long vat, long object, long continuation) {
-        Pace pace = paces.edit(vat, object);
-        if (pace != null) {
-            continuations.push(object, pace.continuations, continuation);
+        Pace pace = paces.peek(vat, object);
+        if (pace == null || !pace.slowsContinuations) {
+            return false;
         }
-        return pace != null;
+        continuations.push(object, Objects.requireNonNull(paces.edit(vat, object)).continuations, continuation);
+        return true;
     }
 
     /** Acts on an object's notice. Returns its pace if it can take one turn now, and then another notice follows. */

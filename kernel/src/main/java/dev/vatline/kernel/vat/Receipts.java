@@ -41,9 +41,9 @@ final class Receipts {
         return 0;
     }
 
-    /** Whether the latest request that left a debt went to a link that is still crowded. */
-    boolean crowdsLink(long session, Connections connections) {
-        return !owed.isEmpty() && connections.crowdsLink(session, owed.getLast().debt);
+    /** Whether the latest request that left a debt is still ahead of its link or of a busy vat. */
+    boolean isAhead(long session, Connections connections) {
+        return !owed.isEmpty() && connections.isAhead(session, owed.getLast().debt);
     }
 
     /** The last request that the client may hear is saved. */

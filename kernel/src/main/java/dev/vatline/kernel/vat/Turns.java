@@ -84,8 +84,8 @@ final class Turns {
         } else if (!effects.apply(actor, turn.acts(), turn.outcome(), isLast ? call.reply() : null)) {
             sending.answer(vat.id, call, turn.outcome(), actor.trace());
         }
-        replies.credit(actor.takeCharge());
-        pacing.charge(actor);
+        replies.credit(actor.takeCharge(), pacing.isBehind(vat));
+        pacing.charge(actor, false);
     }
 
     void resume(Vat vat, Continuation continuation) {
@@ -96,7 +96,7 @@ final class Turns {
                 null);
         Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
         effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
-        pacing.charge(actor);
+        pacing.charge(actor, true);
         if (turn.outcome() instanceof Outcome.Failure failure) {
             failures.record(vat, toRetry(actor, continuation.message, continuation.isCall), failure);
         }

@@ -17,7 +17,9 @@ final class Vat {
     /** The notices before this index go before the next mail. Later ones wait for it, so they cannot starve it. */
     long noticesFirst;
 
-    /** The size of the answers in its inbox. */
+    /** The answers in its inbox, and their size. */
+    long answers;
+
     long answerBytes;
 
     boolean isScheduled;
@@ -34,7 +36,11 @@ final class Vat {
         out.name(id).text(name).text(program).flag(isSession);
         inbox.write(out);
         notices.write(out);
-        out.number(noticesFirst).number(answerBytes).flag(isScheduled).flag(isEnding);
+        out.number(noticesFirst)
+                .number(answers)
+                .number(answerBytes)
+                .flag(isScheduled)
+                .flag(isEnding);
         habits.write(out);
     }
 
@@ -43,6 +49,7 @@ final class Vat {
         vat.inbox = Span.read(in);
         vat.notices = Span.read(in);
         vat.noticesFirst = in.number();
+        vat.answers = in.number();
         vat.answerBytes = in.number();
         vat.isScheduled = in.flag();
         vat.isEnding = in.flag();

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Mailboxes;
@@ -13,6 +14,9 @@ import java.util.Objects;
 
 /** The vats of this kernel, and what waits for each of them. */
 final class Vats implements Mailboxes {
+    private static final int LEAST_MAIL = 512;
+    private static final int MOST_ANSWERS = 64;
+
     final Queues<Mail> inboxes;
 
     /** Each notice is a promise that has settled, a continuation that is ready, or a paced object to look at. */
@@ -20,11 +24,15 @@ final class Vats implements Mailboxes {
 
     private final Agenda agenda;
     private final Table<Vat> vats;
+    private final Table<Mail> allMail;
+    private final int mostMail;
 
-    Vats(Store store, Agenda agenda) {
+    Vats(Store store, Settings settings, Agenda agenda) {
+        mostMail = Math.max(LEAST_MAIL, settings.rowsInMemory() / 4);
         this.agenda = agenda;
         vats = store.table(Space.VATS, Vat::write, Vat::read);
-        inboxes = new Queues<>(store.table(Space.INBOXES, Mail::write, Mail::read));
+        allMail = store.table(Space.INBOXES, Mail::write, Mail::read);
+        inboxes = new Queues<>(allMail);
         notices = new Queues<>(store.table(Space.NOTICES, (name, out) -> out.name(name), Decoder::name));
         long system = Names.systemVat(store.kernel());
         if (vats.peek(system, 0) == null) {
@@ -54,12 +62,26 @@ final class Vats implements Mailboxes {
 
     Mail takeMail(Vat vat) {
         Mail mail = inboxes.pop(vat.id, vat.inbox);
-        vat.answerBytes -= answerBytes(mail);
+        countAnswer(vat, mail, -1);
         return mail;
     }
 
-    private static long answerBytes(Mail mail) {
-        return mail instanceof Mail.Told told ? told.answer().sizeBytes() : 0;
+    /** Whether so much mail waits in this kernel that more would push what it needs out of memory. */
+    boolean isBehind() {
+        return allMail.size() > mostMail;
+    }
+
+    @Override
+    public boolean isBehindWithAnswers(long id) {
+        Vat vat = isBehind() ? vats.peek(id, 0) : null;
+        return vat != null && vat.isScheduled && vat.answers > MOST_ANSWERS;
+    }
+
+    private static void countAnswer(Vat vat, Mail mail, int change) {
+        if (mail instanceof Mail.Told told) {
+            vat.answers += change;
+            vat.answerBytes += (long) change * told.answer().sizeBytes();
+        }
     }
 
     void wake(Vat vat) {
@@ -92,7 +114,7 @@ final class Vats implements Mailboxes {
     public long post(long id, Mail mail) {
         Vat vat = edit(id);
         inboxes.push(id, vat.inbox, mail);
-        vat.answerBytes += answerBytes(mail);
+        countAnswer(vat, mail, 1);
         wake(vat);
         return vat.inbox.tail() - 1;
     }

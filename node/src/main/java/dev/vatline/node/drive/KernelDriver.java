@@ -159,7 +159,7 @@ public final class KernelDriver {
         unsealedClientBytes += packet.length;
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
         boolean hasRoom = packet.length > SMALL_PACKET_BYTES ? hasRoomForBulk() : hasRoom();
-        Client client = hasRoom && !kernel.isCrowdedBy(connection) ? null : clients.get(connection);
+        Client client = hasRoom && !kernel.isClientAhead(connection) ? null : clients.get(connection);
         if (client != null && heldBack.add(connection)) {
             client.holdBack(true);
         }
@@ -336,7 +336,7 @@ public final class KernelDriver {
     /** Lets a few clients go on in each step, or their packets would all come at once. Returns whether more could. */
     private boolean resumeClients() {
         List<Long> resumed = heldBack.stream()
-                .filter(connection -> !kernel.isCrowdedBy(connection))
+                .filter(connection -> !kernel.isClientAhead(connection))
                 .limit(RESUMED_CLIENTS)
                 .toList();
         for (long connection : resumed) {

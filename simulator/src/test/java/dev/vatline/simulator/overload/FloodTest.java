@@ -11,6 +11,7 @@ import dev.vatline.simulator.overload.Flooder.Flood;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,25 @@ class FloodTest {
         assertBarelyDelayed(works, bystander, quiet);
         works.world.settle();
         assertThat(works.client.await(target.taken())).isEqualTo(56 * 16);
+    }
+
+    /** Far below the soft limit, a longer queue would already push the calls' rows out of memory. */
+    @Test
+    void aVatThatFallsBehindSlowsItsCallerBeforeItsInboxIsLong() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder pump = works.pumpOn(0);
+        Sink sink = works.sinkOn(0);
+        LongAccumulator mostHeld = new LongAccumulator(Math::max, 0);
+
+        Promise<Void> flooded = pump.flood(sink, new Flood(40_000, 10, 500));
+        works.world.runUntil(() -> {
+            mostHeld.accumulate(works.world.kernel(0).census().heldFrames());
+            return flooded.isSettled();
+        });
+
+        assertThat(mostHeld.get()).isBetween(8_000L, 16_000L);
+        works.assertDrained();
+        assertThat(works.assertAccountedFor(pump, sink, 40_000)).isEqualTo(40_000);
     }
 
     private static void assertBarelyDelayed(Waterworks works, Flooder bystander, Sink quiet) {
