@@ -7,7 +7,7 @@ import java.time.Duration;
  * What an operator can tune in a kernel.
  *
  * @param cachedRows how many rows of each table stay in memory between batches
- * @param lazyMillis how long acknowledgments and counts wait for other traffic to ride on
+ * @param lazyMillis how long counts and closes wait for other traffic to ride on
  * @param resendMillis how long a link waits for an acknowledgment before it sends again
  * @param sessionMillis how long a session without a name outlives its connection
  * @param lastingSessionMillis how long a named session outlives its connection
@@ -26,10 +26,18 @@ public record Settings(
     public static final Settings DEFAULT = new Settings(
             32_768,
             100,
-            600,
+            900,
             Duration.ofMinutes(10).toMillis(),
             Duration.ofDays(7).toMillis(),
             Duration.ofDays(1).toMillis());
+
+    /**
+     * How long the acknowledgment of a few small frames waits for other traffic. In a large cluster each link is quiet, and
+     * these would be a third of the packets. A silent leader is still noticed before its successor is elected.
+     */
+    public long quietAcknowledgmentMillis() {
+        return 4 * lazyMillis;
+    }
 
     /** As {@link #cachedRows}, or fewer if the heap has no room for so many. */
     public int rowsInMemory() {

@@ -51,8 +51,9 @@ class LinksTest {
     void anAcknowledgmentWaitsForOtherTrafficAndIsNotItselfAnswered() {
         receiver.receive(0, call("m"));
         assertThat(step(receiver, 0)).isEmpty();
-        assertThat(step(receiver, SETTINGS.lazyMillis() - 1)).isEmpty();
-        Output.ForKernel acknowledgment = step(receiver, SETTINGS.lazyMillis()).getFirst();
+        assertThat(step(receiver, SETTINGS.quietAcknowledgmentMillis() - 1)).isEmpty();
+        Output.ForKernel acknowledgment =
+                step(receiver, SETTINGS.quietAcknowledgmentMillis()).getFirst();
         assertThat(acknowledgment.awaited()).isFalse();
         assertThat(sender.census().unacknowledgedFrames()).isPositive();
         sender.receive(1, acknowledgment.packet());
@@ -83,7 +84,8 @@ class LinksTest {
     @Test
     void aKernelThatHasGoneBackInTimeStops() {
         receiver.receive(0, call("m1"));
-        byte[] acknowledgment = step(receiver, SETTINGS.lazyMillis()).getFirst().packet();
+        byte[] acknowledgment =
+                step(receiver, SETTINGS.quietAcknowledgmentMillis()).getFirst().packet();
         assertThatThrownBy(() -> open(0).receive(1, acknowledgment)).isInstanceOf(LostHistoryException.class);
         sender.receive(1, acknowledgment);
         assertThatThrownBy(() -> open(1).receive(0, call("m2"))).isInstanceOf(LostHistoryException.class);

@@ -10,7 +10,7 @@ package dev.vatline.log;
  * @param partBytes the pieces into which a batch or a snapshot is cut; a packet is at most about twice this
  */
 public record LogTuning(long overlayBytes, long checkpointBytes, long segmentBytes, long retainedBytes, int partBytes) {
-    public static final LogTuning DEFAULT = new LogTuning(16 << 20, 32 << 20, 16 << 20, 128 << 20, 256 << 10);
+    public static final LogTuning DEFAULT = new LogTuning(16 << 20, 40 << 20, 16 << 20, 128 << 20, 256 << 10);
 
     /** So small that a few hundred writes bring checkpoints, trimming, snapshots and batches in several parts. */
     public static final LogTuning TINY = new LogTuning(16 << 10, 16 << 10, 8 << 10, 16 << 10, 2 << 10);

@@ -81,6 +81,7 @@ final class Member {
                 recovery.mark(),
                 () -> recovery.openCheckpoint(generation),
                 context.tuning(),
+                context.random(),
                 this::advance);
         applier = new Applier(log, store);
         scrub = new Scrub(scope, store);

@@ -17,6 +17,9 @@ final class Link {
     private static final int MAX_DOUBLINGS = 2;
     private static final int REPLY_BYTES = 1 << 20;
 
+    /** A sender with less than this unacknowledged is held back by no window. */
+    private static final int QUIET_BYTES = 8 << 10;
+
     final int peer;
     final Outbox outbox;
     private final Settings settings;
@@ -72,7 +75,11 @@ final class Link {
     void oweReply(long nowMillis, int receivedBytes, boolean isUrgent) {
         owesReply = true;
         owedBytes += receivedBytes;
-        transmitBy(nowMillis, isUrgent || owedBytes >= REPLY_BYTES);
+        if (isUrgent || owedBytes >= QUIET_BYTES) {
+            transmitBy(nowMillis, isUrgent || owedBytes >= REPLY_BYTES);
+        } else {
+            transmitMillis = Math.min(transmitMillis, nowMillis + settings.quietAcknowledgmentMillis());
+        }
     }
 
     void reportGap(long nowMillis) {

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class Store {
     private final Scope scope;
     private final Supplier<Checkpoint> opener;
     private final LogTuning tuning;
+    private final RandomGenerator random;
     private final Runnable onSaved;
     private final Gaps gaps = new Gaps();
     private final Tails tails;
@@ -39,6 +41,7 @@ public final class Store {
     private @Nullable Frozen frozen;
     private @Nullable Checkpoint checkpoint;
     private Mark mark;
+    private double dueShare;
     private long loggedBytes;
     private long frozenNanos;
     private long tidiedNanos;
@@ -51,12 +54,15 @@ public final class Store {
             Mark mark,
             Supplier<Checkpoint> opener,
             LogTuning tuning,
+            RandomGenerator random,
             Runnable onSaved) {
         this.scope = scope;
         this.checkpoint = checkpoint;
         this.mark = mark;
         this.opener = opener;
         this.tuning = tuning;
+        this.random = random;
+        this.dueShare = drawDueShare();
         this.onSaved = onSaved;
         this.tails = new Tails(tuning.overlayBytes(), this::writeToLayer);
         this.frozenNanos = scope.nowNanos();
@@ -127,15 +133,15 @@ public final class Store {
 
     public boolean shouldFreeze() {
         return frozen == null
-                && (isLayerFull()
+                && (isLayerPast(dueShare)
                         || (checkpoint != null
                                 && active.hasDeletions()
-                                && scope.nowNanos() - frozenNanos > DELETION_NANOS));
+                                && scope.nowNanos() - frozenNanos > dueShare * DELETION_NANOS));
     }
 
     /** Whether writing should wait for the checkpoint. */
     public boolean isFull() {
-        return frozen != null && isLayerFull();
+        return frozen != null && isLayerPast(1);
     }
 
     /** Ends the layer being written, which must hold exactly the batches up to {@code position}. */
@@ -145,6 +151,7 @@ public final class Store {
         IntStream.range(0, 256).filter(active::hasSpace).forEach(spaces::set);
         frozen = new Frozen(active, new Mark(position, members, spaces));
         frozenNanos = scope.nowNanos();
+        dueShare = drawDueShare();
         active = new Layer();
         loggedBytes = 0;
     }
@@ -185,9 +192,17 @@ public final class Store {
         }
     }
 
-    private boolean isLayerFull() {
-        return active.heapBytes() + tails.heapBytes() >= tuning.overlayBytes()
-                || loggedBytes >= tuning.checkpointBytes();
+    /**
+     * How much of its limits the next layer may use. Under an even load, every replica in a cluster would otherwise write
+     * its checkpoint in the same second, and no follower could stand in for a busy one.
+     */
+    private double drawDueShare() {
+        return random.nextDouble(0.6, 1);
+    }
+
+    private boolean isLayerPast(double share) {
+        return active.heapBytes() + tails.heapBytes() >= share * tuning.overlayBytes()
+                || loggedBytes >= share * tuning.checkpointBytes();
     }
 
     private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {

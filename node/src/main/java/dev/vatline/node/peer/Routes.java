@@ -1,5 +1,6 @@
 package dev.vatline.node.peer;
 
+import dev.vatline.kernel.Settings;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Loop;
@@ -18,10 +19,10 @@ import java.util.function.IntConsumer;
  * leads, and then all its replicas are asked who does, until one knows.
  */
 public final class Routes {
-    /** More than a round trip between regions, a commit and a lazy acknowledgment. */
-    private static final long ASK_LEADER_AFTER_MILLIS = 400;
+    /** More than the slowest acknowledgment, a commit and a round trip between regions. */
+    private static final long ASK_LEADER_AFTER_MILLIS = Settings.DEFAULT.quietAcknowledgmentMillis() + 300;
 
-    private static final long ASK_ALL_AFTER_MILLIS = 600;
+    private static final long ASK_ALL_AFTER_MILLIS = ASK_LEADER_AFTER_MILLIS + 200;
     private static final long SWEEP_MILLIS = 100;
 
     /** After this, the trouble is no ordinary failover, and the questions slow down. */
