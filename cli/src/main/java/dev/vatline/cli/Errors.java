@@ -2,6 +2,7 @@ package dev.vatline.cli;
 
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import picocli.CommandLine;
@@ -51,13 +52,21 @@ final class Errors {
             }
             root = cause;
         }
-        String text = switch (root) {
+        String text = inWords(root);
+        Throwable cause = root.getCause();
+        if (cause instanceof FileSystemException) {
+            text = text.replace(cause.toString(), inWords(cause));
+        }
+        return text.strip().replaceAll("\\s*\\R\\s*", "; ");
+    }
+
+    private static String inWords(Throwable failure) {
+        return switch (failure) {
             case NoSuchFileException missing -> missing.getFile() + " does not exist";
             case AccessDeniedException denied -> "no permission to use " + denied.getFile();
             case FileAlreadyExistsException taken -> taken.getFile() + " already exists";
             case NullPointerException bug -> "internal error (VATLINE_DEBUG=1 shows where): " + bug;
-            default -> root.getMessage() == null ? root.toString() : root.getMessage();
+            default -> failure.getMessage() == null ? failure.toString() : failure.getMessage();
         };
-        return text.strip().replaceAll("\\s*\\R\\s*", "; ");
     }
 }

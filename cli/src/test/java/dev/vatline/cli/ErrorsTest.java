@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
@@ -37,6 +39,9 @@ class ErrorsTest {
         assertThat(run(1, "chaos", "--faults", "kill,flood")).hasLineCount(1).contains("\"flood\" is not a fault");
         assertThat(Errors.describe(new CompletionException(new NoSuchFileException("a.toml"))))
                 .isEqualTo("a.toml does not exist");
+        var denied = new AccessDeniedException("/opt");
+        assertThat(Errors.describe(new UncheckedIOException("cannot make /opt/b: " + denied, denied)))
+                .isEqualTo("cannot make /opt/b: no permission to use /opt");
     }
 
     private static Stream<CommandLine> withSubcommands(CommandLine command) {
