@@ -40,6 +40,11 @@
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <!-- Arrays in records are read-only by convention; copying them would be most of a call's cost. -->
     <errorprone.flags>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone.flags>
+    <!-- With its usual inlining, the JVM spends about as long compiling the unit tests as running them. -->
+    <test.compiler>
+      -XX:MaxInlineLevel=4 -XX:FreqInlineSize=80 -XX:InlineSmallCode=800
+      -XX:LoopOptsCount=5 -XX:-UseLoopPredicate -XX:LoopUnrollLimit=0
+    </test.compiler>
   </properties>
 
   <dependencyManagement>
@@ -240,7 +245,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED ${test.compiler}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <!-- A class runs on each core. One that weighs the heap, or changes the whole JVM, must be @Isolated. -->

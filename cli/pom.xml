@@ -135,6 +135,7 @@
           <environmentVariables>
             <VATLINE_STATE>${project.build.directory}/state</VATLINE_STATE>
             <VATLINE_JAVA_OPTIONS>${it.compiler}</VATLINE_JAVA_OPTIONS>
+            <MAVEN_OPTS>${it.compiler}</MAVEN_OPTS>
           </environmentVariables>
           <systemPropertyVariables>
             <vatline.launcher>${project.build.directory}/vatline/vatline/vatline</vatline.launcher>
