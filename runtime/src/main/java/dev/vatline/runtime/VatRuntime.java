@@ -4,6 +4,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
 import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.program.Runaways;
 import dev.vatline.runtime.vat.Backstop;
 import dev.vatline.runtime.vat.Code;
 import java.time.Duration;
@@ -13,6 +14,7 @@ public final class VatRuntime {
     private final Topology topology;
     private final Code classPath;
     private final ProgramCache cache = new ProgramCache();
+    private final Runaways runaways = new Runaways();
 
     /** Vats with no deployed program get their classes from {@code classPath}. Those are not checked or metered. */
     public VatRuntime(Topology topology, ClassLoader classPath) {
@@ -22,7 +24,7 @@ public final class VatRuntime {
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(int kernel, Settings settings) {
-        return new Backstop(new KernelPrograms(
-                kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis())));
+        return new Backstop(runaways.around(new KernelPrograms(
+                kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()))));
     }
 }

@@ -35,6 +35,7 @@ public final class Bench implements Delivery {
     private final Map<Long, NavigableMap<byte[], Value>> tables = new HashMap<>();
     private final Map<Long, Outcome> outcomes = new HashMap<>();
     private final Function<Delivery, Turn> programs;
+    private final String program;
     private final TurnScope scope = new TurnScope(this);
     private long serial = Names.FIRST_SERIAL;
     private long object;
@@ -43,6 +44,11 @@ public final class Bench implements Delivery {
     private byte[] grant;
 
     public Bench(Function<Delivery, Turn> programs) {
+        this("", programs);
+    }
+
+    public Bench(String program, Function<Delivery, Turn> programs) {
+        this.program = program;
         this.programs = programs;
     }
 
@@ -134,7 +140,7 @@ public final class Bench implements Delivery {
 
     @Override
     public String program() {
-        return "";
+        return program;
     }
 
     @Override

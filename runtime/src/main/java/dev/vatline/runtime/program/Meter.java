@@ -15,8 +15,11 @@ public final class Meter {
     /** Method calls and loop iterations. */
     static final long MAX_STEPS = 50_000_000;
 
-    /** For the time inside the JDK's methods, where no steps are counted. */
-    static final Duration MAX_PROCESSOR_TIME = Duration.ofSeconds(1);
+    /** For the time inside the JDK's methods. It is well below the silence after which followers elect a new leader. */
+    static final Duration MAX_PROCESSOR_TIME = Duration.ofMillis(500);
+
+    /** See {@link Runaways}. */
+    static final Duration HURRIED_PROCESSOR_TIME = Duration.ofMillis(25);
 
     /** Nested calls of the program's own methods. */
     static final int MAX_DEPTH = 1000;
@@ -69,6 +72,7 @@ public final class Meter {
 
     private int untilCheck;
     private int depth;
+    private boolean isHurried;
     private @Nullable TurnAborted aborted;
 
     private Meter() {}
@@ -83,7 +87,7 @@ public final class Meter {
         untilCheck = STEPS_BETWEEN_CHECKS;
         depth = 0;
         aborted = null;
-        processorTime = maxProcessorTime;
+        processorTime = isHurried ? HURRIED_PROCESSOR_TIME : maxProcessorTime;
         allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes();
         turn = (turn + 1) | 1;
         Watchdog.wake();
@@ -97,6 +101,14 @@ public final class Meter {
             // The JVM interrupts a thread that it stops, and that would close the next file that the thread reads.
             var _ = Thread.interrupted();
         }
+    }
+
+    void hurry(boolean isToHurry) {
+        isHurried = isToHurry;
+    }
+
+    boolean isAborted() {
+        return aborted != null;
     }
 
     long turn() {

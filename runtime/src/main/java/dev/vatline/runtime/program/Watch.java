@@ -1,6 +1,8 @@
 package dev.vatline.runtime.program;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,10 @@ final class Watch {
     /** A call that lasts this long is working on the program's data, and is no bookkeeping of the runtime's. */
     private static final long STUCK_NANOS = 1_000_000;
 
+    private static final long SAMPLED_AFTER_NANOS = 10_000_000;
+    private static final long MAX_EXCUSED_NANOS = 2_000_000_000;
+    private static final Set<String> WARMING_METHODS =
+            AllowList.words("", "loadClass linkCallSite linkDynamicConstant linkMethod");
     private static final long NOT_READ = -1;
 
     /** In rising order of urgency. */
@@ -25,6 +31,8 @@ final class Watch {
     private final Meter meter;
     private long turn;
     private long startedNanos;
+    private long lookedNanos;
+    private long excusedNanos;
     private @Nullable List<StackTraceElement> caller;
     private long callerSeenNanos;
 
@@ -50,14 +58,29 @@ final class Watch {
         long nanos = Meter.THREADS.getThreadCpuTime(thread.threadId());
         if (startedNanos == NOT_READ) {
             startedNanos = nanos;
+            excusedNanos = 0;
+        } else if (nanos - startedNanos > SAMPLED_AFTER_NANOS
+                && excusedNanos < MAX_EXCUSED_NANOS
+                && isWarmingUp(thread.getStackTrace())) {
+            excusedNanos += nanos - lookedNanos;
         }
-        String excess =
-                meter.judge(turn, nanos - startedNanos, Meter.THREADS.getThreadAllocatedBytes(thread.threadId()));
+        lookedNanos = nanos;
+        String excess = meter.judge(
+                turn, nanos - startedNanos - excusedNanos, Meter.THREADS.getThreadAllocatedBytes(thread.threadId()));
         if (excess == null || !canStop) {
             return Finding.BUSY;
         }
         stopIfStuck(excess, nanos);
         return Finding.OVERDUE;
+    }
+
+    /** The JVM loads and links code, and reads locales, in whichever turn first needs them. That turn is not to blame. */
+    private static boolean isWarmingUp(StackTraceElement[] stack) {
+        return Stream.of(stack)
+                .takeWhile(frame -> !ProgramLoader.owns(frame))
+                .anyMatch(frame -> frame.getMethodName().equals("<clinit>")
+                        || WARMING_METHODS.contains(frame.getMethodName())
+                        || frame.getClassName().startsWith("sun.util."));
     }
 
     private void stopIfStuck(String excess, long nanos) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 /** Single calls into the JDK that would fill the heap or run for minutes. */
 @Isolated
 class CostlyCallTest {
-    /** So that the calls which only the watchdog can end do not take a second each. */
+    /** So that the calls which only the watchdog can end are quick. */
     private static final Duration SHORT_TIME = Duration.ofMillis(40);
 
     private static final String MEMBERS = """
