@@ -187,8 +187,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts every node that is not running, and waits until all serve. Tells of its progress now and then. */
     public void startAll(Consumer<String> progress) {
-        List<LocalNode> stopped =
-                nodes.stream().filter(node -> !node.isRunning()).toList();
+        start(nodes.stream().filter(node -> !node.isRunning()).toList(), progress);
+        awaitHealthy(START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size())));
+    }
+
+    /** Starts these nodes, several at a time, and does not wait for the last ones to listen. */
+    public void start(List<LocalNode> stopped, Consumer<String> progress) {
         for (LocalNode node : stopped) {
             for (Address address : List.of(node.address(), node.webAddress())) {
                 if (!Ports.isFree(address)) {
@@ -207,7 +211,6 @@ public final class LocalCluster implements AutoCloseable {
             }
             stopped.get(index).start();
         }
-        awaitHealthy(START_PATIENCE.plus(START_PATIENCE_PER_NODE.multipliedBy(nodes.size())));
     }
 
     /** Waits until every kernel has a leader that runs it, or throws and says what is wrong. */

@@ -101,6 +101,11 @@ public final class LocalNode {
         return process().map(ProcessFacts::residentBytes).orElse(0L);
     }
 
+    /** Its resident memory, with only its share of what other processes map too. These add up over a cluster. */
+    public long proportionalBytes() {
+        return process().map(ProcessFacts::proportionalBytes).orElse(0L);
+    }
+
     /** The most that its present process has had. Outside Linux, what it has now. */
     public long peakResidentBytes() {
         return process().map(ProcessFacts::peakResidentBytes).orElse(0L);

@@ -23,7 +23,22 @@ final class NodeJvm {
     private static final Pattern INHERITED_OPTIONS = Pattern.compile(
             "-XX:(AOTCache=|\\+UnlockDiagnosticVMOptions|ArchiveRelocationMode=|TieredStopAtLevel=)|-Xlog:aot");
 
+    /**
+     * Each JVM would size its collector for the whole machine, and optimize the same code for a load that it can never
+     * be given. With one processor it takes the serial collector, unless the plan names another.
+     */
+    private static final List<String> CROWD_OPTIONS =
+            List.of("-XX:ActiveProcessorCount=1", "-XX:-AlwaysActAsServerClassMachine", "-XX:TieredStopAtLevel=1");
+
+    private static final int MOST_WITHOUT_CROWDING = 32;
+    private static final int MOST_PER_CORE = 4;
+
     private NodeJvm() {}
+
+    /** Whether each node has so little of the machine that its JVM must be frugal. */
+    static boolean isCrowd(int nodes, int cores) {
+        return nodes > Math.max(MOST_WITHOUT_CROWDING, MOST_PER_CORE * cores);
+    }
 
     static String java() {
         return Path.of(System.getProperty("java.home"), "bin", "java").toString();
@@ -35,6 +50,9 @@ final class NodeJvm {
                 "-XX:+UseCompactObjectHeaders",
                 "-Xmx" + plan.heapMebibytes() + "m"));
         options.addAll(optionsOfEveryNode());
+        if (isCrowd(plan.nodes(), Runtime.getRuntime().availableProcessors())) {
+            options.addAll(CROWD_OPTIONS);
+        }
         // The launcher gives this JVM its ahead-of-time cache, which fits any JVM with the same class path.
         // A JVM that was told to spend less on compiling, as the tests' are, wants the same of its nodes.
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()

@@ -29,6 +29,14 @@ final class ProcessFacts {
         return ProcFile.bytes(fact(process, "VmHWM:", "rss="));
     }
 
+    /** Pages that several processes map are divided among them. Outside Linux, all count. */
+    static long proportionalBytes(ProcessHandle process) {
+        return LINUX
+                ? ProcFile.bytes(
+                        ProcFile.labelled(Path.of("/proc", Long.toString(process.pid()), "smaps_rollup"), "Pss:"))
+                : residentBytes(process);
+    }
+
     private static String fact(ProcessHandle process, String label, String column) {
         String pid = Long.toString(process.pid());
         return LINUX

@@ -2,6 +2,7 @@ package dev.vatline.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.platform.inject.Party;
@@ -25,11 +26,31 @@ class ClusterPlanTest {
 
     @Test
     void aPlanThatDoesNotFitIsToldWhatWould() {
-        assertThatThrownBy(() -> new Room(10 * Room.NODE_BYTES, 100_000).check(ClusterPlan.of(11)))
+        assertThatThrownBy(() -> new Room(10 * Room.NODE_BYTES, 100_000, 100_000, 2).check(ClusterPlan.of(11)))
                 .hasMessageEndingWith("10 would fit");
-        assertThatThrownBy(() -> new Room(Long.MAX_VALUE, 1024).check(ClusterPlan.of(600)))
+        assertThatThrownBy(() -> new Room(Long.MAX_VALUE, 1024, 100_000, 2).check(ClusterPlan.of(600)))
                 .hasMessageContaining("open files")
                 .hasMessageEndingWith("96 would fit");
+        assertThatThrownBy(() -> new Room(Long.MAX_VALUE, 100_000, 10_000, 32).check(ClusterPlan.of(600)))
+                .hasMessageContaining("threads")
+                .hasMessageEndingWith("344 would fit");
+    }
+
+    @Test
+    void whatWouldFitMeetsEveryLimit() {
+        assertThatThrownBy(() -> new Room(500 * Room.NODE_BYTES, 1024, 100_000, 2).check(ClusterPlan.of(600)))
+                .hasMessageContaining("memory")
+                .hasMessageEndingWith("96 would fit");
+    }
+
+    @Test
+    void onlyACrowdGetsAFrugalJvmAndThePlanCanOverrideIt() {
+        assertThat(NodeJvm.options(ClusterPlan.of(32))).doesNotContain("-XX:ActiveProcessorCount=1");
+        assertThat(NodeJvm.isCrowd(128, 32)).isFalse();
+        ClusterPlan crowd = ClusterPlan.of(1000).javaOptions(List.of("-XX:ActiveProcessorCount=4"));
+        assumeTrue(NodeJvm.isCrowd(1000, Runtime.getRuntime().availableProcessors()));
+        assertThat(NodeJvm.options(crowd))
+                .containsSubsequence("-XX:ActiveProcessorCount=1", "-XX:ActiveProcessorCount=4");
     }
 
     @Test

@@ -97,15 +97,24 @@ public final class ClusterCommand {
         each(names, LocalNode::stop, "stopped");
     }
 
-    @Command(name = "restart", aliases = "start", description = "Start nodes again. Any that are running stop first.")
+    @Command(
+            name = "restart",
+            aliases = "start",
+            description = "Start nodes again. Any that are running take turns to stop first.")
     void restart(@Parameters(arity = "1..*", paramLabel = "NODE", description = NODES) List<String> names)
             throws IOException {
-        ClusterLock.change(cluster -> named(cluster, names).forEach(node -> {
-            node.stop();
-            node.start();
-            node.awaitListening();
-            System.out.println(node.name() + " started");
-        }));
+        ClusterLock.change(cluster -> {
+            List<LocalNode> named = named(cluster, names);
+            List<LocalNode> stopped =
+                    named.stream().filter(node -> !node.isRunning()).toList();
+            cluster.start(stopped, System.err::println);
+            stopped.forEach(ClusterCommand::awaitStart);
+            named.stream().filter(node -> !stopped.contains(node)).forEach(node -> {
+                node.stop();
+                node.start();
+                awaitStart(node);
+            });
+        });
     }
 
     @Command(name = "destroy", description = "Kill nodes and delete their data. 'restart' brings them back empty.")
@@ -130,6 +139,11 @@ public final class ClusterCommand {
         List<String> rules =
                 cluster.conditions().rules().stream().map(Rule::describe).toList();
         System.out.println("Injected: " + (rules.isEmpty() ? "nothing" : String.join("; ", rules)) + ".");
+    }
+
+    private static void awaitStart(LocalNode node) {
+        node.awaitListening();
+        System.out.println(node.name() + " started");
     }
 
     private static void changeConditions(UnaryOperator<Conditions> change) throws IOException {

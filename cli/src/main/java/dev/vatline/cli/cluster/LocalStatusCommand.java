@@ -21,7 +21,9 @@ final class LocalStatusCommand implements Callable<Integer> {
             String web,
             String state,
             @Nullable Long pid,
-            long residentBytes) {
+            long residentBytes,
+            long proportionalBytes,
+            long cpuMillis) {
         static Row of(LocalNode node) {
             Long pid = node.process().map(ProcessHandle::pid).orElse(null);
             String state = pid == null ? "stopped" : node.isPaused() ? "paused" : "running";
@@ -32,7 +34,9 @@ final class LocalStatusCommand implements Callable<Integer> {
                     node.web().toString(),
                     state,
                     pid,
-                    node.residentBytes());
+                    node.residentBytes(),
+                    node.proportionalBytes(),
+                    node.cpuTime().toMillis());
         }
     }
 
@@ -95,7 +99,10 @@ final class LocalStatusCommand implements Callable<Integer> {
                     row.pid() == null ? "-" : row.pid(),
                     row.pid() == null ? "-" : (row.residentBytes() >> 20) + " MiB");
         }
-        System.out.println("\nAuthority: " + status.authority());
+        long totalBytes =
+                status.nodes().stream().mapToLong(Row::proportionalBytes).sum();
+        System.out.println("\nMemory:    " + (totalBytes >> 20) + " MiB in all, with shared pages counted once");
+        System.out.println("Authority: " + status.authority());
         System.out.println("Token:     " + status.tokenFile());
         System.out.println("Logs:      " + status.folder() + "/nodes/*/node.log");
     }
