@@ -39,18 +39,20 @@ The page is plain modules with no build step. It makes elements only from text, 
 it draws a square for each and twenty rows, under 2,000 elements. A screenshot showed what the assertions had missed: the sign-in
 form stayed on the page after signing in.
 
+## What the real programs showed
+
+The collector took every span as it was, and Prometheus every scrape. The fault was in the manual. Its alert for a kernel with no
+leader was `max by (kernel) (vatline_replica_serving) == 0`. With a region's three nodes killed, it stayed silent: their series had ended, and nothing
+was zero. The rule now compares the kernels seen in the last hour with those that serve, and fired for all three.
+
+A screenshot of 600 nodes with one region gone had 402 troubles in a box of six lines, and the first 50 were all "does not answer". More than five of a
+kind now share a line, in `status` too.
+
 ## Cost
 
-Measured with `./vatline bench calls --kernels 2 --seconds 5 --warm-up 9`, in alternating runs on four cores of a 32-core machine that
-was busy with other work (load 23 to 36). No collector was set, so exporting is not included.
+The first attempt compared whole runs of `bench calls`, with and without counting: 25.5 µs a call against 27.8, in ranges of 19 to 30. The
+build that did more came out ahead, so that was only noise. Three more rounds on quieter cores did no better.
 
-| | Median µs of CPU a call | Range | Runs |
-|---|---|---|---|
-| From vats, the commit before | 27.8 | 23.7 to 29.1 | 6 |
-| From vats, with counting | 25.5 | 19.0 to 30.4 | 6 |
-| `--from client` | 20.2 | 17.3 to 21.8 | 4 |
-| `--from client --trace-one-in 1000` | 22.1 | 17.4 to 22.7 | 4 |
-| `--from client --trace-one-in 1` | 21.6 | 18.6 to 23.2 | 4 |
-
-The noise is larger than any difference, and the build that counts came out ahead, which can only be noise. A quiet machine is needed to
-put a figure on it.
+The cost is too small to find as a difference between saturated runs, since the limit on spans holds it to about 1.5% of a core. Two other ways worked. A
+profile gives counting's share directly: 4 of 1,461 samples, and 9 and 5 with one call in a thousand and every call traced. And a light fixed load, all of it
+traced and then none, in one process, makes the spans a fifth of the work: 84, 75, 89, 133 and 60 µs a call against 70, 62, 51, 91 and 48.

@@ -82,7 +82,7 @@ public final class FailuresCommand implements Callable<Integer> {
                 columns.add(
                         row.id,
                         Instant.ofEpochMilli(row.timeMillis),
-                        row.vat,
+                        row.vat.isEmpty() ? null : row.vat,
                         row.canRetry ? "yes" : "no",
                         row.origin,
                         row.type + ": " + row.message);
