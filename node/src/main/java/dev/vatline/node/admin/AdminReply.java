@@ -40,11 +40,6 @@ public sealed interface AdminReply {
                     .map(ClusterMap.Member::name)
                     .toList();
         }
-
-        /** Whether every kernel has a leader that is running it. */
-        public boolean isServing() {
-            return new Health(this).isServing();
-        }
     }
 
     /** One node's part of {@link Reports}. */

@@ -26,7 +26,6 @@ public final class SimulatedDisk {
     private long mostSyncNanos = 1_000_000;
     private boolean full;
     private boolean failingSyncs;
-    private long writes;
     private long syncs;
     private long writesUntilCrash;
     private @Nullable Runnable crash;
@@ -95,11 +94,6 @@ public final class SimulatedDisk {
         failingSyncs = failing;
     }
 
-    /** How many writes, syncs and changes of name there have been. */
-    public long writes() {
-        return writes;
-    }
-
     public long syncs() {
         return syncs;
     }
@@ -117,7 +111,6 @@ public final class SimulatedDisk {
     }
 
     void beforeWrite() {
-        writes++;
         if (crash != null && --writesUntilCrash <= 0) {
             Runnable then = crash;
             crash = null;
