@@ -9,6 +9,16 @@ the plan, and no logging turn disturbs the races.
 
 **Evidence is read last.** A target that is read as soon as its notes have come would hide a repeat that a later crash causes.
 
+**One set of trials, many settings.** The alternative was a separate check for each feature. But an upgrade or a drain is most likely
+to break a promise that is not its own, so every trial runs in every setting. That found the lost news of a cut, below, during a change
+of nodes. It costs about 15 minutes, so the audit stays out of the test suite, and settings can be run by name.
+
+**Two versions from one module.** Compiling the second version at run time would have hidden it from the formatter and the linter.
+Instead it is a renamed class with `@SavedAs`, and each jar leaves out the other's class. That also tests renaming.
+
+**Trips are counted, not timed.** With 300 ms between regions, a ten-hop chain took 3,374 to 3,485 ms on a machine with a load of 60.
+Eleven trips are 3,300 ms and twelve are 3,600, so the quickest of three tries decides it on a busy machine too.
+
 ## What it found
 
 - **A message came before the outcome that it travelled through**, in 1 of the first run's 2,086 plans. A client sent on a settled
@@ -16,6 +26,11 @@ the plan, and no logging turn disturbs the races.
 - **A node exited** with a `NullPointerException` in `Routes.sweep`, just after leadership returned to it, in two of the first seven
   runs. The same seed did not repeat it. A later restart can hide such an exit, so any error in a node's log fails the audit.
   The cause was [a data race between two loops](bugs-found-by-simulation.md#two-that-the-simulator-missed).
+- **The keys of POSTs ignored `idempotency_lifetime`.** Every kernel kept continuations that belonged to no vat, one for each key.
+  With a lifetime of more than a day, a repeat would have run twice.
+- **A cut client that missed the news was told that its session had expired**, and that all of its 200 calls were unknown, when 63
+  had been saved. It happened in 1 of 844 cuts. Losing the node's answers during the flood makes it happen every time, so
+  every run now does that.
 
 ## Wrong guesses
 
@@ -27,3 +42,9 @@ the plan, and no logging turn disturbs the races.
   search over where the promise, its resolver and the target live showed which placements race: the resolver's vat and the target at
   the two ends of the slow path is one. With that placement, 17 of 100 trials fail without the fix. A race that has not been seen to
   fail proves nothing.
+- The first check of `together` aborted the client at a random moment. In 131 trials, all of the requests arrived or none did, so it
+  tested nothing. Now the hard cap cuts the client in the middle of them.
+- Faults were first aimed at a change of nodes by polling `status`. A change took three seconds, and the poll and the command longer,
+  so they came when it was over. Now the command returns at once, and the signal is sent directly.
+- An unobserved failure was taken for a violation, but the POST that caused it had been abandoned by its caller, which the manual lists.
+  Each such attempt now excuses one entry. And a refused `create` was expected to be "not run", which the manual does not say.

@@ -1,7 +1,6 @@
 package dev.vatline.audit.check;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -38,23 +37,11 @@ public final class Verdict {
         return Set.copyOf(violations.keySet());
     }
 
-    public synchronized boolean passed() {
-        return violations.isEmpty() && cases.size() == Claim.values().length;
-    }
-
-    /** A line for each claim. */
-    public synchronized List<String> summary() {
-        return Arrays.stream(Claim.values()).map(this::line).toList();
+    synchronized int cases(Claim claim) {
+        return cases.getOrDefault(claim, 0);
     }
 
     public synchronized List<String> evidence(Claim claim) {
         return List.copyOf(violations.getOrDefault(claim, List.of()));
-    }
-
-    private String line(Claim claim) {
-        int count = cases.getOrDefault(claim, 0);
-        int broken = evidence(claim).size();
-        String state = broken > 0 ? broken + " VIOLATED" : count == 0 ? "NOT TRIED" : "ok";
-        return "%-14s %,8d  %s".formatted(state, count, claim.text());
     }
 }

@@ -10,6 +10,9 @@ import java.util.Optional;
 public interface Actor extends Remote {
     Promise<Void> meet(List<Actor> cast);
 
+    /** One of the cast. */
+    Actor colleague(int index);
+
     Target newTarget(Optional<Target> entrance);
 
     /** Follows a plan, and returns the reference that it ends with. */

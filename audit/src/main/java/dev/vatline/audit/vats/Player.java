@@ -21,6 +21,11 @@ public final class Player extends Durable<PlayerSteps> implements Actor, PlayerS
     }
 
     @Override
+    public Actor colleague(int index) {
+        return cast.get(index);
+    }
+
+    @Override
     public Target newTarget(Optional<Target> entrance) {
         return new Recorder(entrance);
     }

@@ -7,7 +7,6 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Resolver;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class Recorder extends Durable<Void> implements Target {
     private final List<Receipt> receipts = new ArrayList<>();
     private @Nullable Target entrance;
-    private @Nullable Resolver<Target> gate;
+    private final List<Resolver<Target>> gates = new ArrayList<>();
+    private boolean isOpen;
     private @Nullable Resolver<Integer> waiter;
     private int awaitedNotes;
 
@@ -60,15 +60,19 @@ public final class Recorder extends Durable<Void> implements Target {
 
     @Override
     public Target gate() {
+        if (isOpen) {
+            return this;
+        }
         Deferred<Target> deferred = newPromise();
-        gate = deferred.resolver();
+        gates.add(deferred.resolver());
         return deferred.promise().as(Target.class);
     }
 
     @Override
     public void open() {
-        Objects.requireNonNull(gate).resolve(this);
-        gate = null;
+        isOpen = true;
+        gates.forEach(gate -> gate.resolve(this));
+        gates.clear();
     }
 
     @Override

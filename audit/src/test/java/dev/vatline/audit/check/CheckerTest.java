@@ -1,5 +1,7 @@
 package dev.vatline.audit.check;
 
+import static dev.vatline.audit.check.Records.receipts;
+import static dev.vatline.audit.check.Records.violated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.audit.vats.Alarm;
@@ -10,7 +12,8 @@ import dev.vatline.audit.vats.Receipt;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** The checker accepts a true record, and rejects each small change to it. */
@@ -130,24 +133,13 @@ final class CheckerTest {
     void failsARunThatLeftAClaimUntried() {
         Verdict verdict = new Verdict();
         Arrays.stream(Claim.values()).filter(claim -> claim != Claim.FORK).forEach(verdict::saw);
-        assertThat(verdict.passed()).isFalse();
+        Report report = new Report(new TreeMap<>(Map.of("only", verdict)));
+        assertThat(report.isComplete()).isFalse();
         verdict.saw(Claim.FORK);
-        assertThat(verdict.passed()).isTrue();
+        assertThat(report.isComplete()).isTrue();
     }
 
     private static Move send(int id) {
         return new Move.Send(id, Move.Style.ONE_WAY);
-    }
-
-    private static List<Receipt> receipts(int... ids) {
-        return Arrays.stream(ids)
-                .mapToObj(id -> new Receipt(id, id, false, Receipt.Knowledge.NOT_HELD))
-                .toList();
-    }
-
-    private static Set<Claim> violated(Evidence evidence) {
-        Verdict verdict = new Verdict();
-        evidence.judge(verdict);
-        return verdict.violated();
     }
 }

@@ -1,4 +1,4 @@
-package dev.vatline.audit.drive;
+package dev.vatline.audit.trial;
 
 import dev.vatline.audit.vats.Move;
 import java.util.ArrayList;
@@ -11,10 +11,12 @@ final class Plans {
     private static final int MOST_MOVES = 60;
 
     private final Random random;
+    private final int actors;
     private int notes;
     private int moves;
 
-    Plans(Random random) {
+    Plans(Random random, int actors) {
+        this.actors = actors;
         this.random = random;
     }
 
@@ -31,8 +33,7 @@ final class Plans {
                         case 0, 1, 2, 3, 4 -> new Move.Send(notes++, any(Move.Style.values()));
                         case 5, 6 -> new Move.Wait(random.nextInt(4) > 0);
                         case 7 -> new Move.Sleep(random.nextInt(80));
-                        default ->
-                            new Move.Pass(random.nextInt(Cluster.KERNELS), draw(depth + 1), any(Move.Return.values()));
+                        default -> new Move.Pass(random.nextInt(actors), draw(depth + 1), any(Move.Return.values()));
                     });
         }
         return plan;

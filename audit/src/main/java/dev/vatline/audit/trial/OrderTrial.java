@@ -1,10 +1,11 @@
-package dev.vatline.audit.drive;
+package dev.vatline.audit.trial;
 
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Promise;
 import dev.vatline.audit.check.Claim;
 import dev.vatline.audit.check.Evidence;
 import dev.vatline.audit.check.OrderEvidence;
+import dev.vatline.audit.cluster.Waiting;
 import dev.vatline.audit.vats.Actor;
 import dev.vatline.audit.vats.Holder;
 import dev.vatline.audit.vats.Move;
@@ -17,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** A client starts a random plan on a promise for a new target. The plan spreads from vat to vat. */
-final class OrderTrial implements Holder {
+public final class OrderTrial implements Holder {
     private static final AtomicLong STAMPS = new AtomicLong();
 
     private final Stage stage;
@@ -27,8 +28,8 @@ final class OrderTrial implements Holder {
         this.stage = stage;
     }
 
-    static Supplier<Evidence> run(Stage stage, Random random) {
-        Plans plans = new Plans(random);
+    public static Supplier<Evidence> run(Stage stage, Random random) {
+        Plans plans = new Plans(random, stage.cast.size());
         List<Move> plan = plans.draw(0);
         OrderTrial trial = new OrderTrial(stage);
         Target target;
@@ -55,7 +56,7 @@ final class OrderTrial implements Holder {
      * The outcome goes to the target's vat by the slow path, from eu-1 to eu-3. A vat or the client on eu-2 hears it sooner, and at once
      * sends on the promise, on a copy of it, or on a promise that resolved to it.
      */
-    static Supplier<Evidence> race(Stage stage, Random random) {
+    public static Supplier<Evidence> race(Stage stage, Random random) {
         Move settle = new Move.Wait(false);
         Move send = new Move.Send(0, Move.Style.ONE_WAY);
         List<Move> race = switch (random.nextInt(3)) {
@@ -102,11 +103,11 @@ final class OrderTrial implements Holder {
 
     @Override
     public Target afterSleeping(Target reference, int millis, List<Move> rest) {
-        Stage.sleep(millis);
+        Waiting.sleep(millis);
         return play(reference, rest);
     }
 
     private Target settled(Target reference) {
-        return stage.client.await(reference, Stage.PATIENCE);
+        return stage.client.await(reference, Waiting.PATIENCE);
     }
 }

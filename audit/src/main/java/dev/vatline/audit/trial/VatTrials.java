@@ -1,4 +1,4 @@
-package dev.vatline.audit.drive;
+package dev.vatline.audit.trial;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
@@ -25,20 +25,20 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Trials of what vats are promised, other than order. */
-final class VatTrials {
+public final class VatTrials {
     private VatTrials() {}
 
     /** Half of the floods are only slowed, and half pass the hard cap. */
-    static Supplier<Evidence> flood(Stage stage, Random random) {
-        Producer producer = stage.create(
-                stage.newName(), Producer.class, Blueprint.of(Flood.class), random.nextInt(Cluster.KERNELS));
+    public static Supplier<Evidence> flood(Stage stage, Random random) {
+        Producer producer =
+                stage.create(stage.newName(), Producer.class, Blueprint.of(Flood.class), stage.anyKernel(random));
         Target target = stage.anyActor(random).newTarget(Optional.empty());
         List<Outcome> outcomes =
                 stage.await(producer.flood(target, stage.anyActor(random), random.nextBoolean() ? 40 : 80));
-        return () -> new FloodEvidence(Cluster.HARD_CAP_BYTES, outcomes, stage.await(target.read()));
+        return () -> new FloodEvidence(Stage.HARD_CAP_BYTES, outcomes, stage.await(target.read()));
     }
 
-    static Supplier<Evidence> failures(Stage stage, Random random) {
+    public static Supplier<Evidence> failures(Stage stage, Random random) {
         String name = stage.newName();
         Target ended = stage.createTarget(name, random);
         stage.await(stage.client.end(name));
@@ -74,7 +74,7 @@ final class VatTrials {
     }
 
     /** Pays between accounts that do not exist yet. Some payments overdraw, and some go to nobody. */
-    static Supplier<Evidence> money(Stage stage, Random random) {
+    public static Supplier<Evidence> money(Stage stage, Random random) {
         long openingCents = 1000;
         List<Account> accounts =
                 stage.cast.stream().map(actor -> actor.newAccount(openingCents)).toList();
@@ -101,7 +101,7 @@ final class VatTrials {
                         .toList());
     }
 
-    static Supplier<Evidence> timers(Stage stage, Random random) {
+    public static Supplier<Evidence> timers(Stage stage, Random random) {
         int longestMillis = 3000;
         Alarm alarm = stage.anyActor(random).newAlarm();
         List<Integer> standing = new ArrayList<>(IntStream.range(0, 20).boxed().toList());

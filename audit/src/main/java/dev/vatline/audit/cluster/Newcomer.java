@@ -1,0 +1,110 @@
+package dev.vatline.audit.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A node that joins after the founding. The audit sets it up and runs it as an operator would. */
+public final class Newcomer {
+    public final Node node;
+
+    private final Launcher launcher;
+    private volatile @Nullable Process process;
+
+    Newcomer(Cluster cluster, String name, String region) {
+        launcher = cluster.launcher;
+        Path folder = cluster.folder().resolve("newcomers").resolve(name);
+        String web = freeAddress();
+        node = new Node(name, region, freeAddress(), "https://" + web, folder);
+        String founder = Disk.read(cluster.everyNode().getFirst().configuration());
+        Disk.write(node.configuration(), """
+                name = "%1$s"
+                region = "%2$s"
+                listen = "%3$s"
+                data = "data"
+                tls = { authority = "%4$s", certificate = "%1$s.pem", key = "%1$s.key" }
+                web = { listen = "%5$s" }
+                %6$s""".formatted(
+                        name,
+                        region,
+                        node.address(),
+                        cluster.authority(),
+                        web,
+                        founder.substring(founder.indexOf("[cluster]"))));
+        launcher.run(
+                "authority",
+                "issue",
+                cluster.folder().resolve("cluster"),
+                name,
+                "--into",
+                folder,
+                "--host",
+                "127.0.0.1");
+    }
+
+    /** Does nothing if it is running. */
+    public void start() {
+        if (node.process().isPresent()) {
+            return;
+        }
+        try {
+            Process started = launcher.command("node", node.configuration())
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                            node.folder().resolve("node.log").toFile()))
+                    .start();
+            process = started;
+            Disk.write(node.folder().resolve("pid"), Long.toString(started.pid()));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    public boolean isListening() {
+        try (Socket _ = new Socket(
+                InetAddress.getLoopbackAddress(), URI.create(node.web()).getPort())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    public void kill() {
+        Process running = process;
+        if (running != null) {
+            running.destroyForcibly().onExit().join();
+        }
+    }
+
+    public void destroy() {
+        kill();
+        Disk.delete(node.data());
+    }
+
+    public int awaitExit() {
+        return Waiting.join(Objects.requireNonNull(process).onExit()).exitValue();
+    }
+
+    /** Below the ports that the system gives to outgoing connections, which could take it while its node is down. */
+    private static String freeAddress() {
+        return "127.0.0.1:"
+                + IntStream.generate(() -> 10_000 + (int) (Math.random() * 10_000))
+                        .filter(Newcomer::isFree)
+                        .findFirst()
+                        .orElseThrow();
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

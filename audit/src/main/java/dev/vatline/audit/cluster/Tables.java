@@ -1,0 +1,80 @@
+package dev.vatline.audit.cluster;
+
+import dev.vatline.audit.check.Claim;
+import dev.vatline.audit.check.Verdict;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Checks the census in the status, once the work is over. Keys and named sessions stay in it until they expire. */
+public final class Tables {
+    private static final List<String> OF_PROMISES =
+            List.of("places", "promise_handles", "tickets", "seams", "held_frames", "unacknowledged_frames");
+    private static final List<String> OF_HOLDERS =
+            List.of("vats", "sessions", "objects", "object_handles", "settled_promises", "continuations");
+
+    private final Cluster cluster;
+    private final Verdict verdict;
+
+    public Tables(Cluster cluster, Verdict verdict) {
+        this.cluster = cluster;
+        this.verdict = verdict;
+    }
+
+    /** While the vats and the client still hold their references, since ending them could hide a leak. */
+    public void checkRetired() {
+        awaitZero(Claim.RETIREMENT, OF_PROMISES);
+    }
+
+    /** The key of a POST counts as one until it expires. */
+    public void checkNoContinuations() {
+        awaitZero(Claim.RETIREMENT, List.of("continuations"));
+    }
+
+    /** Takes some words from the failure of each call that would fail and whose caller stopped waiting. */
+    public void checkNothingFailedUnseen(Collection<String> abandoned) {
+        awaitZero(Claim.NO_HIDDEN_FAILURE, List.of("anomalies"));
+        List<String> excused = new ArrayList<>(abandoned);
+        for (JsonNode failure : failures()) {
+            boolean isExcused = excused.stream()
+                    .filter(failure.toString()::contains)
+                    .findFirst()
+                    .map(excused::remove)
+                    .orElse(false);
+            verdict.check(Claim.NO_HIDDEN_FAILURE, isExcused, failure::toString);
+        }
+    }
+
+    /** A listed failure keeps its message's references. */
+    public void dismissFailures() {
+        failures()
+                .forEach(failure -> cluster.launcher.run(
+                        "failures", "--dismiss", failure.required("id").asString()));
+    }
+
+    public void checkEmpty() {
+        awaitZero(
+                Claim.EMPTY_TABLES,
+                Stream.concat(OF_PROMISES.stream(), OF_HOLDERS.stream()).toList());
+    }
+
+    private JsonNode failures() {
+        return cluster.launcher.json("failures", "--json").required("failures");
+    }
+
+    private void awaitZero(Claim claim, List<String> tables) {
+        List<JsonNode> kernels = Waiting.poll(
+                3000,
+                () -> cluster.status().required("kernels").valueStream().toList(),
+                all -> all.stream().allMatch(kernel -> tables.stream().allMatch(table -> isEmpty(kernel, table))));
+        for (JsonNode kernel : kernels) {
+            tables.forEach(table -> verdict.check(claim, isEmpty(kernel, table), () -> table + " in " + kernel));
+        }
+    }
+
+    private static boolean isEmpty(JsonNode kernel, String table) {
+        return kernel.path("census").path(table).asLong(-1) == 0;
+    }
+}

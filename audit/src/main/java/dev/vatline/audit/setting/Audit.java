@@ -1,0 +1,57 @@
+package dev.vatline.audit.setting;
+
+import dev.vatline.audit.check.Report;
+import dev.vatline.audit.check.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Plays the settings one after another, and reports on every claim. */
+public final class Audit {
+    private static final List<Setting> SETTINGS = List.of(
+            new OneRegion(),
+            new Regions(),
+            new Spread(),
+            new OneReplica(),
+            new Membership(),
+            new Backups(),
+            new Backlog());
+
+    private Audit() {}
+
+    /** Takes the checkout, a seed, and the names of the settings if not all are wanted. */
+    public static void main(String[] arguments) throws IOException {
+        List<String> wanted = Arrays.stream(arguments).skip(2).toList();
+        List<String> known = SETTINGS.stream().map(Setting::name).toList();
+        if (!arguments[1].matches("\\d{1,18}") || !known.containsAll(wanted)) {
+            System.err.println("Usage: vatline audit [SEED [SETTING...]]. The settings are " + known + ".");
+            System.exit(2);
+        }
+        Path checkout = Path.of(arguments[0]);
+        Path folder = Files.createTempDirectory(checkout.resolve("audit/target"), "run-");
+        System.out.println("Seed " + arguments[1] + ". The records and the nodes' logs go to " + folder);
+
+        SequencedMap<String, Verdict> verdicts = new LinkedHashMap<>();
+        List<CompletableFuture<?>> endings = new ArrayList<>();
+        for (Setting setting : SETTINGS) {
+            if (wanted.isEmpty() || wanted.contains(setting.name())) {
+                Run run = new Run(setting, checkout, folder, Long.parseLong(arguments[1]));
+                verdicts.put(setting.name(), run.verdict);
+                endings.add(run.work());
+            }
+        }
+        endings.forEach(CompletableFuture::join);
+
+        Report report = new Report(verdicts);
+        report.table().forEach(System.out::println);
+        boolean passed = report.isClean() && (report.isComplete() || !wanted.isEmpty());
+        System.out.println(passed ? "The audit passed." : "The audit FAILED. The evidence is in " + folder);
+        System.exit(passed ? 0 : 1);
+    }
+}

@@ -1,0 +1,132 @@
+package dev.vatline.audit.setting;
+
+import dev.vatline.audit.check.Claim;
+import dev.vatline.audit.check.PlacementEvidence;
+import dev.vatline.audit.cluster.Cluster;
+import dev.vatline.audit.cluster.Fault;
+import dev.vatline.audit.cluster.Faults;
+import dev.vatline.audit.cluster.Launcher;
+import dev.vatline.audit.cluster.Newcomer;
+import dev.vatline.audit.cluster.Node;
+import dev.vatline.audit.cluster.Waiting;
+import dev.vatline.audit.trial.Stage;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Changes a cluster's nodes with a fault in the middle of each change, and records where the replicas end up. */
+final class Crew {
+    private final Stage stage;
+    private final Cluster cluster;
+    private final Faults faults;
+    private final Random random;
+
+    Crew(Stage stage, Faults faults, Random random) {
+        this.stage = stage;
+        this.faults = faults;
+        this.random = random;
+        cluster = stage.cluster;
+    }
+
+    void add(Newcomer newcomer, Fault fault) {
+        Node node = newcomer.node;
+        change(() -> startAndAwait(newcomer), fault, "add", node.name(), node.region(), node.address());
+        cluster.join(node);
+        recordPlacement();
+    }
+
+    /** A region has no kernels until its last node has come. */
+    void addRegion(List<Newcomer> newcomers) {
+        for (Newcomer newcomer : newcomers) {
+            Node node = newcomer.node;
+            newcomer.start();
+            cluster.launcher.run(command("add", node.name(), node.region(), node.address()));
+        }
+        faults.recover();
+        newcomers.forEach(newcomer -> cluster.join(newcomer.node));
+        recordPlacement();
+    }
+
+    void drain(String name, Fault fault) {
+        change(() -> {}, fault, "drain", name);
+        cluster.leave(name);
+        recordPlacement();
+    }
+
+    void replace(String dead, Newcomer newcomer, Fault fault) {
+        cluster.leave(dead);
+        // It counts as alive until it has missed its reports.
+        Waiting.sleep(5000);
+        change(() -> startAndAwait(newcomer), fault, "replace", dead, newcomer.node.name(), newcomer.node.address());
+        cluster.join(newcomer.node);
+        recordPlacement();
+    }
+
+    void awaitRebuilding(String dead) {
+        faults.say("waiting for the replicas of " + dead + " to be rebuilt");
+        List<String> living =
+                memberNames().stream().filter(name -> !name.equals(dead)).toList();
+        PlacementEvidence placement = Waiting.poll(2000, () -> placement(living), PlacementEvidence::isRight);
+        stage.unread.add(() -> placement);
+    }
+
+    void expectRefusal(Object... words) {
+        int before = mapVersion();
+        Launcher.Reply reply = cluster.launcher.ask(command(words));
+        stage.expect(
+                Claim.MEMBERSHIP_GUARDS,
+                "the exit code and the map's version after " + List.of(words) + ": " + reply.output(),
+                List.of(1, before),
+                List.of(reply.exitCode(), mapVersion()));
+    }
+
+    /** Nobody watches the change: the command returns once it is saved, and the fault comes as the replicas move. */
+    private void change(Runnable onceSaved, Fault fault, Object... words) {
+        faults.say("nodes " + List.of(words));
+        cluster.launcher.run(command(words));
+        onceSaved.run();
+        Waiting.sleep(random.nextInt(700));
+        faults.begin(fault);
+        Waiting.sleep(1000 + random.nextInt(2000));
+        faults.end(fault);
+    }
+
+    private void startAndAwait(Newcomer newcomer) {
+        newcomer.start();
+        Waiting.poll(20, newcomer::isListening, isListening -> isListening);
+    }
+
+    private void recordPlacement() {
+        faults.recover();
+        cluster.countKernels();
+        PlacementEvidence placement = placement(memberNames());
+        stage.unread.add(() -> placement);
+    }
+
+    private PlacementEvidence placement(List<String> living) {
+        List<List<String>> replicas = cluster.status()
+                .path("kernels")
+                .valueStream()
+                .map(kernel -> kernel.required("replicas")
+                        .valueStream()
+                        .map(JsonNode::asString)
+                        .toList())
+                .toList();
+        return new PlacementEvidence(living, replicas);
+    }
+
+    private List<String> memberNames() {
+        return cluster.members().stream().map(Node::name).toList();
+    }
+
+    private int mapVersion() {
+        return cluster.status().required("map_version").asInt();
+    }
+
+    private static Object[] command(Object... words) {
+        return Stream.of(List.of("nodes"), List.of(words), List.of("--wait", 0))
+                .flatMap(List::stream)
+                .toArray();
+    }
+}

@@ -1,0 +1,9 @@
+package dev.vatline.audit.vats;
+
+import dev.vatline.api.Promise;
+
+interface TillSteps {
+    void pay();
+
+    void answered(Promise<Void> answer);
+}
