@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import java.util.Arrays;
 import dev.vatline.kernel.store.Rows.Row;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
@@ -38,11 +39,16 @@ final class RocksCheckpoint implements Checkpoint {
     private static final long OWN_FILE_BYTES = 2 << 20;
 
     private static final int WARM_ROW_BYTES = 16 << 10;
+    private static final long READ_AHEAD_BYTES = Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
+
+    /** A sweep ends at a larger row, whose point read is mostly copying anyway. */
+    private static final int SWEPT_ROW_BYTES = 1 << 10;
 
     private final RealDisk folder;
     private final Options options;
     private final RocksDB database;
 
+    private final ReadAhead readAhead = new ReadAhead(new Reads(), READ_AHEAD_BYTES);
     private final Garbage garbage = new Garbage();
     private CompletableFuture<?> compaction = CompletableFuture.completedFuture(true);
 
@@ -69,11 +75,7 @@ final class RocksCheckpoint implements Checkpoint {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        try {
-            return database.get(key);
-        } catch (RocksDBException e) {
-            throw translate(folder, e);
-        }
+        return readAhead.get(key);
     }
 
     @Override
@@ -102,7 +104,7 @@ final class RocksCheckpoint implements Checkpoint {
                 warm(Path.of(file), run.size());
             }
             database.ingestExternalFile(files, ingesting);
-
+            readAhead.forget();
         } catch (RocksDBException e) {
             throw translate(folder, e);
         }
@@ -201,6 +203,36 @@ final class RocksCheckpoint implements Checkpoint {
         return status != null && status.getCode() == Status.Code.IOError && !isMissingFile
                 ? new UncheckedIOException(message, new IOException(e))
                 : new DamageException(message, e);
+    }
+
+    private final class Reads implements ReadAhead.Source {
+        private final byte[] value = new byte[SWEPT_ROW_BYTES];
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            try {
+                return database.get(key);
+            } catch (RocksDBException e) {
+                throw translate(folder, e);
+            }
+        }
+
+        /** An error only ends a sweep, as a long run of deleted rows does. The point read that follows reports it. */
+        @Override
+        public List<Row> sweep(byte[] from, int limit) {
+            List<Row> rows = new ArrayList<>(limit);
+            try (ReadOptions reading = new ReadOptions().setMaxSkippableInternalKeys(limit);
+                    RocksIterator iterator = database.newIterator(reading)) {
+                for (iterator.seek(from); rows.size() < limit && iterator.isValid(); iterator.next()) {
+                    int valueBytes = iterator.value(value);
+                    if (valueBytes > value.length) {
+                        break;
+                    }
+                    rows.add(new Row(iterator.key(), Arrays.copyOf(value, valueBytes)));
+                }
+            }
+            return rows;
+        }
     }
 
     private final class RocksCursor implements Cursor {

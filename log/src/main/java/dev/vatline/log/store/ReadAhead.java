@@ -1,0 +1,116 @@
+package dev.vatline.log.store;
+
+import dev.vatline.kernel.store.Rows.Row;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers point reads from runs of rows that were read in one sweep. Names and queue positions count up, so rows that
+ * went to disk together are mostly wanted again together, and a row in a sweep costs a tenth of a point read.
+ *
+ * <p>Sweeps pay for themselves. Each space has a credit, which grows when a run saves a read and is spent on sweeps. A
+ * space that is read at random has only a trickle of credit, and so wastes a few percent at most.
+ */
+final class ReadAhead {
+    /** The rows themselves. */
+    interface Source {
+        byte @Nullable [] get(byte[] key);
+
+        /** The first rows from a key on, with none left out. It may stop short of the limit anywhere. */
+        List<Row> sweep(byte[] from, int limit);
+    }
+
+    // Credit is counted in quarters of what it costs to sweep one row.
+    private static final int ROW_COST = 4;
+    private static final int SEEK_COST = 16 * ROW_COST;
+    private static final int SAVED_READ = 8 * ROW_COST;
+    private static final int TRICKLE = 1;
+    private static final int MOST_CREDIT = 8192 * ROW_COST;
+
+    private static final int LEAST_ROWS = 16;
+    private static final int MOST_ROWS = 256;
+    private static final int ROW_OVERHEAD_BYTES = 64;
+
+    /** It holds every row from {@code from} to its last. */
+    private static final class Run {
+        final byte[] from;
+        final byte[][] keys;
+        final byte[][] values;
+        long heapBytes;
+
+        Run(byte[] from, List<Row> rows) {
+            this.from = from;
+            keys = new byte[rows.size()][];
+            values = new byte[rows.size()][];
+            for (int index = 0; index < keys.length; index++) {
+                keys[index] = rows.get(index).key();
+                values[index] = rows.get(index).value();
+                heapBytes += ROW_OVERHEAD_BYTES + keys[index].length + values[index].length;
+            }
+        }
+
+        /** As {@link Arrays#binarySearch}. */
+        int indexOf(byte[] key) {
+            return Arrays.binarySearch(keys, key, Arrays::compareUnsigned);
+        }
+    }
+
+    private final Source source;
+    private final long mostBytes;
+    private final NavigableMap<byte[], Run> runs = new TreeMap<>(Arrays::compareUnsigned);
+    private final ArrayDeque<Run> oldestFirst = new ArrayDeque<>();
+    private final int[] credits = new int[256];
+    private long heapBytes;
+
+    ReadAhead(Source source, long mostBytes) {
+        this.source = source;
+        this.mostBytes = mostBytes;
+    }
+
+    synchronized byte @Nullable [] get(byte[] key) {
+        int space = key.length == 0 ? 0 : key[0] & 0xFF;
+        Map.Entry<byte[], Run> before = runs.floorEntry(key);
+        if (before != null) {
+            Run run = before.getValue();
+            int index = run.indexOf(key);
+            if (-index <= run.keys.length) {
+                credits[space] = Math.min(MOST_CREDIT, credits[space] + SAVED_READ);
+                return index < 0 ? null : run.values[index];
+            }
+        }
+        credits[space] += TRICKLE;
+        int limit = Math.min(MOST_ROWS, (credits[space] - SEEK_COST) / ROW_COST);
+        if (limit >= LEAST_ROWS) {
+            credits[space] -= SEEK_COST + limit * ROW_COST;
+            List<Row> rows = source.sweep(key, limit);
+            if (!rows.isEmpty()) {
+                keep(new Run(key, rows));
+                return Arrays.equals(rows.getFirst().key(), key) ? rows.getFirst().value() : null;
+            }
+        }
+        return source.get(key);
+    }
+
+    /** Must follow each change to the source, before anyone relies on seeing that change. */
+    synchronized void forget() {
+        runs.clear();
+        oldestFirst.clear();
+        heapBytes = 0;
+    }
+
+    private void keep(Run run) {
+        runs.put(run.from, run);
+        oldestFirst.add(run);
+        heapBytes += run.heapBytes;
+        while (heapBytes > mostBytes) {
+            Run oldest = oldestFirst.remove();
+            runs.remove(oldest.from, oldest);
+            heapBytes -= oldest.heapBytes;
+        }
+    }
+}
