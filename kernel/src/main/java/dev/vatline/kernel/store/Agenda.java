@@ -55,6 +55,12 @@ public final class Agenda {
         add(BRIEF_LANE, new Task(kind, subject));
     }
 
+    /** Adds a task that takes turns with the usual lane as a whole, and not with each task in it. */
+    public void addPressing(Kind kind, long subject) {
+        addBrief(kind, subject);
+        briefTasks = MOST_BRIEF_TASKS;
+    }
+
     public boolean isEmpty() {
         return table.size() == 0;
     }

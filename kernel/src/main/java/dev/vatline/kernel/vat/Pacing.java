@@ -110,9 +110,9 @@ final class Pacing {
         }
     }
 
-    /** Whether those who call a vat should wait, as it is one of those that keep this kernel behind. */
+    /** Whether those who call a vat should wait. */
     boolean isBehind(Vat vat) {
-        return vats.isBehind() && !vat.habits.isBrief();
+        return vats.isBehind(vat);
     }
 
     /** Notes what a turn owes. */

@@ -69,7 +69,7 @@ public final class Scheduler {
         vat.habits.ran(isHeavy, !hasMore);
         vat.isScheduled = false;
         if (hasMore) {
-            vats.wake(vat);
+            vats.wakeAgain(vat);
         }
         return isHeavy ? SLICE_STEPS : steps;
     }

@@ -15,7 +15,7 @@ import java.util.Objects;
 /** The vats of this kernel, and what waits for each of them. */
 final class Vats implements Mailboxes {
     private static final int LEAST_MAIL = 512;
-    private static final int MOST_ANSWERS = 64;
+    private static final int BACKLOG_MAIL = 32;
 
     final Queues<Mail> inboxes;
 
@@ -66,21 +66,31 @@ final class Vats implements Mailboxes {
         return mail;
     }
 
-    /** Whether so much mail waits in this kernel that more would push what it needs out of memory. */
-    boolean isBehind() {
-        return allMail.size() > mostMail;
+    /** Whether a vat has a backlog, in a kernel with so much mail that more would push what it needs out of memory. */
+    boolean isBehind(Vat vat) {
+        return allMail.size() > mostMail && vat.inbox.length() > BACKLOG_MAIL;
     }
 
     @Override
     public boolean isBehindWithAnswers(long id) {
-        Vat vat = isBehind() ? vats.peek(id, 0) : null;
-        return vat != null && vat.isScheduled && vat.answers > MOST_ANSWERS;
+        Vat vat = allMail.size() > mostMail ? vats.peek(id, 0) : null;
+        return vat != null && vat.isScheduled && vat.answers > BACKLOG_MAIL;
     }
 
     private static void countAnswer(Vat vat, Mail mail, int change) {
         if (mail instanceof Mail.Told told) {
             vat.answers += change;
             vat.answerBytes += (long) change * told.answer().sizeBytes();
+        }
+    }
+
+    /** Follows a slice that left a vat with more to do. A long inbox is read before more work can send it to disk. */
+    void wakeAgain(Vat vat) {
+        if (vat.habits.isLight() && vat.inbox.length() > mostMail) {
+            vat.isScheduled = true;
+            agenda.addPressing(Agenda.Kind.VAT, vat.id);
+        } else {
+            wake(vat);
         }
     }
 

@@ -33,7 +33,7 @@ final class ReadAhead {
     private static final int MOST_CREDIT = 8192 * ROW_COST;
 
     private static final int LEAST_ROWS = 16;
-    private static final int MOST_ROWS = 256;
+    private static final int MOST_ROWS = 512;
     private static final int ROW_OVERHEAD_BYTES = 64;
 
     /** It holds every row from {@code from} to its last. */
@@ -90,7 +90,9 @@ final class ReadAhead {
             List<Row> rows = source.sweep(key, limit);
             if (!rows.isEmpty()) {
                 keep(new Run(key, rows));
-                return Arrays.equals(rows.getFirst().key(), key) ? rows.getFirst().value() : null;
+                return Arrays.equals(rows.getFirst().key(), key)
+                        ? rows.getFirst().value()
+                        : null;
             }
         }
         return source.get(key);

@@ -1,6 +1,5 @@
 package dev.vatline.log.store;
 
-import java.util.Arrays;
 import dev.vatline.kernel.store.Rows.Row;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,8 @@ final class RocksCheckpoint implements Checkpoint {
     private static final long OWN_FILE_BYTES = 2 << 20;
 
     private static final int WARM_ROW_BYTES = 16 << 10;
-    private static final long READ_AHEAD_BYTES = Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
+    private static final long READ_AHEAD_BYTES =
+            Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
 
     /** A sweep ends at a larger row, whose point read is mostly copying anyway. */
     private static final int SWEPT_ROW_BYTES = 1 << 10;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.platform.disk.RealDisk;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -49,6 +50,19 @@ final class RocksCheckpointTest {
                         .hasSize(200);
             }
             assertThat(checkpoint.get(new byte[] {1, 7})).isNull();
+        }
+    }
+
+    @Test
+    void rowsThatWereReadAheadAreNotSeenAfterAWrite() {
+        try (Checkpoint checkpoint = new RocksCheckpoints(folder).open(RealDisk.at(folder.resolve("checkpoint")))) {
+            for (byte[] value : Arrays.asList(new byte[] {1}, new byte[2000], new byte[] {2}, null, new byte[0])) {
+                List<Written> written = rows(() -> value);
+                checkpoint.write(written);
+                for (int pass = 0; pass < 3; pass++) {
+                    assertThat(written).allMatch(row -> Arrays.equals(checkpoint.get(row.key()), value));
+                }
+            }
         }
     }
 
