@@ -124,7 +124,12 @@ class OperationsIT {
 
     private void restartCleanly(String name) throws Exception {
         processes.get(name).destroy();
-        processes.get(name).waitFor();
+        assertThat(Path.of(System.getProperty("vatline.launcher")).resolveSibling("vatline.service"))
+                .as("the systemd unit starts a node in this way, and takes this end for a clean one")
+                .content()
+                .contains(
+                        "/vatline node /",
+                        "\nSuccessExitStatus=" + processes.get(name).waitFor() + "\n");
         assertThat(folder.resolve(name + ".log")).content().contains("Stopped");
         assertThat(attempt("status", "--json")).satisfies(status -> {
             assertThat(status.exitCode).isNotZero();
