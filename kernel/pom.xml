@@ -42,11 +42,16 @@
               <excludedTestClasses>
                 <class>dev.vatline.kernel.AblationTest</class>
               </excludedTestClasses>
+              <!-- A test that fills the heap by itself would count as catching every mutant. -->
+              <excludedGroups>heavy</excludedGroups>
               <jvmArgs>
-                <arg>-Xmx400m</arg>
+                <arg>-Xmx1g</arg>
                 <arg>-XX:+ExitOnOutOfMemoryError</arg>
                 <arg>-XX:TieredStopAtLevel=1</arg>
-                <arg>-XX:+UseSerialGC</arg>
+                <!-- PIT also counts a pool that is 90% full as a catch, even if what fills it is garbage. -->
+                <arg>-XX:+UseG1GC</arg>
+                <arg>-XX:ActiveProcessorCount=2</arg>
+                <arg>-XX:ReservedCodeCacheSize=512m</arg>
                 <arg>-Djava.util.concurrent.ForkJoinPool.common.parallelism=0</arg>
                 <arg>-Dvatline.seeds=300</arg>
               </jvmArgs>

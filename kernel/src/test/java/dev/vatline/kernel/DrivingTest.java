@@ -3,6 +3,7 @@ package dev.vatline.kernel;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.kernel.rig.Line;
 import dev.vatline.kernel.rig.MemoryRows;
@@ -10,6 +11,7 @@ import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Trace;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +74,59 @@ class DrivingTest {
         assertThat(turnMillis).hasSize(10);
         assertThat(kernel.work(100)).isFalse();
         assertThat(turnMillis).hasSize(25);
+    }
+
+    @Test
+    void theBudgetAlsoHoldsAcrossSlices() {
+        call(100);
+        kernel.seal();
+        kernel.work(40);
+
+        assertThat(turnMillis).hasSize(40);
+    }
+
+    @Test
+    void whatArrivesCountsTowardTheBatchEvenIfItChangesNothing() {
+        byte[] again = FromClient.encode(List.of(new FromClient.Request(
+                ++requests, List.of(new Act.Send(HOST, padded("m", 1 << 20), Names.NONE)), null, null)));
+        kernel.receiveFromClient(1, again);
+        finish();
+        call(1);
+        IntStream.range(0, 8).forEach(_ -> kernel.receiveFromClient(1, again));
+        kernel.work(10);
+
+        assertThat(turnMillis).hasSize(1);
+        finish();
+        assertThat(turnMillis).hasSize(2);
+    }
+
+    @Test
+    void aPageOfRowsEndsWithTheRowThatFillsIt() {
+        program = _ -> IntStream.range(0, 8)
+                .<Act>mapToObj(key -> new Act.Put(HOST, new byte[] {(byte) key}, padded("", Limits.PAGE_BYTES / 4 - 1)))
+                .toList();
+        call(1);
+        finish();
+        List<Delivery.SavedRow> page = new ArrayList<>();
+        program = turn -> {
+            page.addAll(turn.rows(new byte[] {0}, new byte[] {9}, 100, false));
+            return List.of();
+        };
+        call(1);
+        finish();
+
+        assertThat(page).hasSize(4);
+    }
+
+    @Test
+    void capsMustBePositiveAndInOrder() {
+        assertThat(new Caps(1, 1, 1, 1, 1).softBytes()).isOne();
+        for (int wrong = 0; wrong < 5; wrong++) {
+            long[] caps = {1, 1, 1, 1, 1};
+            caps[wrong] = 0;
+            assertThatThrownBy(() -> new Caps(caps[0], caps[1], caps[2], caps[3], caps[4]))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
     }
 
     @Test

@@ -4,10 +4,13 @@ import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Frames;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
@@ -25,6 +28,7 @@ import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.session.Event;
 import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.session.ToClient;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
@@ -89,6 +93,30 @@ class FormatsTest {
     @MethodSource("frames")
     void aFrameComesBackWholeOrNotAtAll(Frame frame) {
         assertComesBack(frame, FormatsTest::encode, bytes -> Decoder.whole(bytes, Frame::read));
+    }
+
+    @Test
+    void anOperatorSeesEachFramesKindAndWhatItCarries() {
+        assertThat(frames().map(frame -> Frames.at(Space.PARKED, 1, 2, frame)))
+                .extracting(
+                        it -> it.kind().name(),
+                        Fact.Resting::target,
+                        Fact.Resting::ticket,
+                        Fact.Resting::seam,
+                        it -> it.references().length)
+                .containsExactly(
+                        tuple("CALL", PROMISE, TICKET, TICKET, 3),
+                        tuple("CALL", OBJECT, 0L, 0L, 3),
+                        tuple("COUNT", OBJECT, 0L, 0L, 0),
+                        tuple("COUNT", OBJECT, 0L, 0L, 0),
+                        tuple("WATCH", PROMISE, TICKET, 0L, 0),
+                        tuple("ANSWER", VAT, TICKET, 0L, 3),
+                        tuple("ANSWER", VAT, TICKET, 0L, 0),
+                        tuple("CLOSE", PROMISE, 0L, TICKET, 0),
+                        tuple("SPLICE", OBJECT, 0L, 0L, 0),
+                        tuple("RESOLVE", RESOLVER, 0L, 0L, 2),
+                        tuple("RESOLVE", RESOLVER, 0L, 0L, 2),
+                        tuple("CREDIT", 0L, 0L, 0L, 0));
     }
 
     @Test
@@ -166,7 +194,7 @@ class FormatsTest {
                         SETTLED,
                         many,
                         new Outcome.Failure(
-                                Outcome.Certainty.THREW, "t".repeat(99), "m".repeat(99), "o".repeat(99))))) {
+                                Outcome.Certainty.THREW, "t".repeat(99), "語".repeat(999), "o".repeat(99))))) {
             Encoder out = new Encoder();
             copy.write(out);
 

@@ -232,6 +232,9 @@ class StoreTest {
         store.flush();
         IntStream.range(0, count).forEach(row -> table.add(1, row, new long[rowBytes]));
         store.flush();
+        open(100);
+        IntStream.range(0, count).forEach(row -> table.peek(1, row));
+        store.flush();
         long before = rows.reads();
         IntStream.range(0, count).forEach(row -> table.peek(1, row));
         return rows.reads() - before;

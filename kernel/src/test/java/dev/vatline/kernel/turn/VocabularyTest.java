@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the runtime and clients rely on in names, values, failures and traces. */
 class VocabularyTest {
@@ -24,6 +26,19 @@ class VocabularyTest {
         }
         assertThatThrownBy(() -> Names.of(3, Names.SERIALS, kind)).hasMessage("kernel 3 has no names left");
         assertThatThrownBy(() -> Names.of(3, -1, kind)).hasMessage("kernel 3 has no names left");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 16, 50})
+    void anIndexNumbersEachNameOnceInOrder(int count) {
+        long[] names = LongStream.range(0, count).map(i -> 1000 - 4 * i).toArray();
+        NameIndex index = new NameIndex();
+        for (int i = 0; i < 2 * count; i++) {
+            assertThat(index.add(names[i % count])).isEqualTo(i % count);
+        }
+
+        assertThat(index.contains(1)).isFalse();
+        assertThat(index.finish()).isEqualTo(names);
     }
 
     @Test
