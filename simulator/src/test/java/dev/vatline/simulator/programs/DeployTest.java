@@ -1,5 +1,7 @@
 package dev.vatline.simulator.programs;
 
+import static dev.vatline.simulator.programs.ShopJars.FIRST;
+import static dev.vatline.simulator.programs.ShopJars.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,32 +11,20 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.runtime.host.FrontDesk;
 import dev.vatline.runtime.host.ProgramInfo;
-import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.backup.Backups;
 import dev.vatline.simulator.programs.second.Refunding;
 import dev.vatline.simulator.programs.second.Store;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeployTest {
-    private static final byte[] FIRST = jar("first");
-    private static final byte[] SECOND = jar("second");
     private static final Blueprint SHOP = Blueprint.of("Shop").fromProgram("shop");
 
     private final World world = World.plan().start();
@@ -65,33 +55,6 @@ class DeployTest {
         assertThat(restored.await(
                         restored.create("b", Till.class, SHOP.inRegion("west")).add(1)))
                 .isEqualTo(1);
-    }
-
-    @Test
-    void anUpgradeAmidFaultsLosesAndRejectsNothing() {
-        List<Till> tills = IntStream.range(0, 9)
-                .mapToObj(i -> client.await(client.create("t" + i, Till.class, SHOP.onKernel(i))))
-                .toList();
-        Deferred<String> gate = client.newPromise();
-        List<Promise<Long>> results = new ArrayList<>();
-        world.injectFaults(EnumSet.allOf(Fault.class), Duration.ofMillis(500));
-        Promise<ProgramInfo> upgraded = null;
-        for (int round = 0; round < 50; round++) {
-            upgraded = round == 10 ? send("shop", SECOND, FrontDesk.Intent.UPGRADE) : upgraded;
-            for (Till till : tills) {
-                results.add(till.add(1));
-                results.add(till.addAfter(gate.promise(), 100));
-            }
-            world.run(Duration.ofMillis(50));
-        }
-        world.heal();
-        assertThat(client.await(upgraded).kernels()).isEqualTo(9);
-        gate.resolver().resolve("open");
-        results.forEach(client::await);
-        for (Till till : tills) {
-            assertThat(client.await(till.add(0))).isEqualTo(5050);
-            assertThat(client.await(till.version())).isEqualTo("second");
-        }
     }
 
     @Test
@@ -196,25 +159,5 @@ class DeployTest {
 
     private Promise<ProgramInfo> send(String program, byte[] jar, FrontDesk.Intent intent) {
         return client.frontDesk().deploy(program, jar, intent, Optional.empty());
-    }
-
-    /** One version's package, and the interface that both have. */
-    private static byte[] jar(String version) {
-        String home = Till.class.getPackageName().replace('.', '/');
-        Path classes = Path.of("target/test-classes");
-        ByteArrayOutputStream jar = new ByteArrayOutputStream();
-        try (ZipOutputStream out = new ZipOutputStream(jar);
-                Stream<Path> files = Files.list(classes.resolve(home).resolve(version))) {
-            for (Path file : Stream.concat(files.sorted(), Stream.of(classes.resolve(home + "/Till.class")))
-                    .toList()) {
-                ZipEntry entry = new ZipEntry(classes.relativize(file).toString());
-                entry.setTime(0);
-                out.putNextEntry(entry);
-                Files.copy(file, out);
-            }
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
-        }
-        return jar.toByteArray();
     }
 }

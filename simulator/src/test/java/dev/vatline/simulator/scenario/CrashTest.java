@@ -64,7 +64,7 @@ class CrashTest extends Scenario {
 
     @Test
     void case26_aFrameAfterAGapWaitsAndOtherLinksGoOn() {
-        assumeFalse(layout == Layout.ONE_KERNEL, "no frame crosses a network");
+        assumeFalse(layout == Layout.ONE_KERNEL, "see BadPeerTest");
         a.says("B", "m1");
         Cut gap = network().drop(hostOf(a), hostOf(b));
         stage.together(() -> {
@@ -81,7 +81,7 @@ class CrashTest extends Scenario {
 
     @Test
     void case26_rubbishFromAPeerRunsNothingAndOtherLinksGoOn() {
-        assumeFalse(layout == Layout.ONE_KERNEL, "no frame crosses a network");
+        assumeFalse(layout == Layout.ONE_KERNEL, "see BadPeerTest");
         List<Sent> seen = record();
         a.says("B", "m1");
         byte[] genuine = seen.stream()

@@ -92,10 +92,10 @@ class LeakAndLoopTest extends Scenario {
         assertThat(heardBy("x")).containsExactly("m1");
     }
 
-    /** A million times when spread. To keep the build short, the other layouts stop at fifty thousand. */
+    /** A million times when spread. To keep the build short, the other layouts stop at fifty thousand, unless {@code -Dmillion} is given. */
     @Test
     void case20_passingTheSameThingsOverAndOverGrowsNothing() {
-        int turns = layout == Layout.SPREAD ? 1_000 : 50;
+        int turns = layout == Layout.SPREAD || Boolean.getBoolean("million") ? 1_000 : 50;
         c.makes("x", a);
         c.promises("p", a);
         c.resolves("p", "D");
