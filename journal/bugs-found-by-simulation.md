@@ -30,6 +30,18 @@ predecessor may have run them. It now says that the outcome is unknown.
 | Unbounded flood | 31 MB of rows under a link cap of 1 MiB | Calls that went through the directory were never slowed or cut | They now are |
 | Leader throws | In 1 of 2,794 long storms | MicroRaft, restored just before one of its own snapshots, moved the head of its log back over empty slots | It keeps a single entry ([raft](raft.md)) |
 
+## By an operator among the faults
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| Requests never end | After a drain, the operator's requests all failed, in 3 of 300 runs with operations | Each failed attempt moved one shared index on to the next address. Four requests at once over two addresses brought it back to the dead one every time | Each request moves on from its own address |
+
+## By writing tests for mutants
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| A link that can never send | A message that mentioned 7,000 broken promises became a packet of 84 MB, over the limit of 64 MiB | A failure's size was counted in characters, and its text was Chinese | It is counted in bytes |
+
 ## A limit that it showed
 
 Damage to a checkpoint is noticed only when that block is read, by a kernel or by the slow scrub that follows each start. In 1 of 20,000 seeds a node came back with such damage

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Rows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DigestedRows implements Rows {
     private static final byte[] DIGEST_KEY = {Recorder.SPACE + 1};
+    /** The one row that no leader writes. */
+    private static final byte[] RESTORED_KEY = Restored.row().key();
+
     private static final int MOST_ROWS = 1_000_000;
 
     private final Rows rows;
@@ -67,6 +71,8 @@ final class DigestedRows implements Rows {
     }
 
     private static long hash(byte[] key, byte @Nullable [] value) {
-        return value == null ? 0 : (2L * Arrays.hashCode(key) + 1) * (Arrays.hashCode(value) + (1L << 32));
+        return value == null || Arrays.equals(key, RESTORED_KEY)
+                ? 0
+                : (2L * Arrays.hashCode(key) + 1) * (Arrays.hashCode(value) + (1L << 32));
     }
 }

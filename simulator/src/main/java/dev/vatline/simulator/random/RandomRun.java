@@ -17,6 +17,7 @@ import dev.vatline.oracle.Story;
 import dev.vatline.oracle.Violation;
 import dev.vatline.oracle.program.Actor;
 import dev.vatline.simulator.FaultSchedule;
+import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import java.io.PrintWriter;
@@ -42,6 +43,7 @@ public final class RandomRun {
     private final Map<String, Integer> homes = new HashMap<>(Map.of("director", -1));
     private List<Step> history = List.of();
     private long faults;
+    private boolean isRestored;
 
     private RandomRun(Setting setting) {
         this.setting = setting;
@@ -62,44 +64,73 @@ public final class RandomRun {
                 .flatMap(step -> step.events().stream())
                 .filter(Event.Delivered.class::isInstance)
                 .count();
-        return new Verdict(setting, deliveries, run.faults, failure, run.history);
+        return new Verdict(setting, deliveries, run.faults, run.isRestored, failure, run.history);
     }
 
     private List<Violation> play() {
-        World world = setting.plan()
-                .wrapKernels((id, rows, programs, settings) -> {
-                    Rows digested = new DigestedRows(id, rows);
-                    return Kernel.open(id, digested, recorder.watch(programs, digested), settings);
-                })
-                .start();
+        World world = plan().start();
         SplittableRandom dice = world.random();
-        Outsider director = setUp(world, dice);
-
+        Operator operator = new Operator(world, setting);
+        Outsider director = setUp(world, dice, operator);
         if (setting.isCut()) {
             recorder.add(new Step("operator", 0, new Event.MayBeCut("was cut")));
         }
         if (setting.isPaced()) {
             recorder.add(new Step("operator", 0, new Event.MayBePaced()));
         }
+
         long spanMillis = setting.temperament().spanMillis();
+        CompletableFuture<?> started = director.client.saved();
         FaultSchedule schedule = world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(30, 400)));
+        operator.start();
         world.run(Duration.ofMillis(dice.nextLong(spanMillis + 200)));
         int doomed = dice.nextInt(setting.vats());
         if (!isSturdy(doomed)) {
             recorder.add(new Step("director", 0, new Event.Ended("v" + doomed)));
             var _ = director.client.end("v" + doomed);
         }
+        if (setting.chores().contains(Chore.BACK_UP) && started.isDone()) {
+            List<Violation> violations = playOnFromBackup(world, operator);
+            if (!violations.isEmpty()) {
+                return violations;
+            }
+        }
         CompletableFuture<?> takeover = setting.clients() > 0 && dice.nextInt(3) == 0
                 ? outsiders.getLast().die(world)
                 : CompletableFuture.completedFuture(null);
         world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
         faults = schedule.count();
+
         world.heal();
+        operator.finish();
         world.await(takeover);
         world.run(Duration.ofMillis(1));
         outsiders.forEach(Outsider::awaitSession);
+        return judge(world, outsiders);
+    }
 
-        comeToRest(world);
+    private Plan plan() {
+        return setting.plan().wrapKernels((id, rows, programs, settings) -> {
+            Rows digested = new DigestedRows(id, rows);
+            return Kernel.open(id, digested, recorder.watch(programs, digested), settings);
+        });
+    }
+
+    /** The turns before the cut and those of the restored cluster must make one right history. */
+    private List<Violation> playOnFromBackup(World world, Operator operator) {
+        try (Scratch scratch = Scratch.create()) {
+            return operator.backUp(scratch.folder())
+                    .map(backup -> {
+                        isRestored = true;
+                        return judge(
+                                plan().startingAt(world.now()).restoring(backup).start(), List.of());
+                    })
+                    .orElse(List.of());
+        }
+    }
+
+    private List<Violation> judge(World world, List<Outsider> clients) {
+        comeToRest(world, clients);
         history = recorder.history(world.kernelIds().stream().map(world::rows).toList());
         List<Violation> violations = Oracle.check(history);
         if (violations.isEmpty() && setting.isTimed()) {
@@ -107,14 +138,14 @@ public final class RandomRun {
                     .violations();
         }
         if (violations.isEmpty()) {
-            outsiders.forEach(Outsider::close);
+            clients.forEach(Outsider::close);
             world.assertTablesEmpty();
         }
         return violations;
     }
 
     /** Makes the vats and the clients, and starts their programs. */
-    private Outsider setUp(World world, SplittableRandom dice) {
+    private Outsider setUp(World world, SplittableRandom dice, Operator operator) {
         SimulatedClient process = world.clientProcess("director", "east");
         Client client = process.client();
         List<Performer> made = new ArrayList<>();
@@ -134,6 +165,7 @@ public final class RandomRun {
             vats.forEach(vat -> vat.greet(vats));
             world.settle();
         }
+        operator.prepare();
         Outsider director = new Outsider(recorder, process, false, vats.getFirst());
         outsiders.add(director);
         List<Ref> roots = new ArrayList<>();
@@ -164,7 +196,7 @@ public final class RandomRun {
     }
 
     /** A failure that nobody observed keeps its message, and so may keep a resolver that someone is waiting for. */
-    private void comeToRest(World world) {
+    private static void comeToRest(World world, List<Outsider> clients) {
         AdminClient operator = world.operator("east");
         for (int round = 0; round < MOST_ROUNDS; round++) {
             world.settle();
@@ -177,9 +209,9 @@ public final class RandomRun {
                     }
                 }
                 dismissals.forEach(world::await);
-            } else if (outsiders.stream().anyMatch(Outsider::releaseDroppedResolvers)) {
+            } else if (clients.stream().anyMatch(Outsider::releaseDroppedResolvers)) {
                 world.settle();
-            } else if (census.continuations() > 0 || outsiders.stream().anyMatch(Outsider::isWaiting)) {
+            } else if (census.continuations() > 0 || clients.stream().anyMatch(Outsider::isWaiting)) {
                 world.skip(LONGEST_TIMER);
             } else {
                 return;

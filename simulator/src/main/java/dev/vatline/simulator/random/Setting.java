@@ -3,6 +3,7 @@ package dev.vatline.simulator.random;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
+import dev.vatline.node.Tuning;
 import dev.vatline.oracle.program.Temperament;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
@@ -28,10 +29,13 @@ public record Setting(
         int vats,
         int clients,
         Set<Fault> faults,
+        Set<Chore> chores,
         Temperament temperament,
         boolean isTimed) {
     static final Duration TIMED_DELAY = Duration.ofMillis(40);
     private static final int TIMED_EVERY = 10;
+    private static final int OPERATED_EVERY = 3;
+    private static final Tuning HASTY = new Tuning(Settings.DEFAULT, 200, 1000, 32, true, 100);
 
     /** Programs this slow are still busy when elections end and damaged nodes come back. */
     private static final int SLOW_PACE_MILLIS = 700;
@@ -45,7 +49,7 @@ public record Setting(
         SplittableRandom dice = new SplittableRandom(~seed);
         if (seed % TIMED_EVERY == 0 && nodes.isEmpty()) {
             Temperament calm = Temperament.of(seed).without(Temperament.Habit.FAILURES);
-            return new Setting(seed, 3, dice.nextInt(1, 3), 1, dice.nextInt(3, 7), 0, Set.of(), calm, true);
+            return new Setting(seed, 3, dice.nextInt(1, 3), 1, dice.nextInt(3, 7), 0, Set.of(), Set.of(), calm, true);
         }
         int count = nodes.orElse(new int[] {2, 3, 3, 3, 3, 3, 4, 6, 6, 9}[dice.nextInt(10)]);
         int replicas = count >= 3 && dice.nextInt(4) > 0 ? 3 : 1;
@@ -61,7 +65,14 @@ public record Setting(
             temperament = temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS);
         }
         int vats = Math.max(2, Math.min(count, 3) + dice.nextInt(3) + (count > 9 ? count / 2 : 0));
-        return new Setting(seed, regions, count / regions, replicas, vats, dice.nextInt(3), faults, temperament, false);
+        int clients = dice.nextInt(3);
+        Set<Chore> chores = EnumSet.allOf(Chore.class);
+        boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
+        chores.removeIf(_ -> !isOperated || dice.nextBoolean());
+        if (clients > 0) {
+            chores.remove(Chore.BACK_UP); // What a client did is not in a backup.
+        }
+        return new Setting(seed, regions, count / regions, replicas, vats, clients, faults, chores, temperament, false);
     }
 
     /** A cut ends a client, so such a run has none but its director. */
@@ -94,6 +105,9 @@ public record Setting(
         } else if (dice.nextInt(3) > 0) {
             plan.logTuning(LogTuning.TINY);
         }
+        if (chores.contains(Chore.REBUILD)) {
+            plan.tuning(HASTY);
+        }
         Settings usual = Settings.DEFAULT;
         return plan.settings(new Settings(
                         dice.nextBoolean() ? 2 : usual.cachedRows(),
@@ -113,6 +127,12 @@ public record Setting(
             fewer.remove(fault);
             settings.add(with(vats, clients, fewer, temperament));
         }
+        for (Chore chore : chores) {
+            Set<Chore> fewer = EnumSet.copyOf(chores);
+            fewer.remove(chore);
+            settings.add(new Setting(
+                    seed, regions, nodesPerRegion, replicas, vats, clients, faults, fewer, temperament, isTimed));
+        }
         if (clients > 0) {
             settings.add(with(vats, clients - 1, faults, temperament));
         }
@@ -125,6 +145,15 @@ public record Setting(
 
     private Setting with(int newVats, int newClients, Set<Fault> newFaults, Temperament newTemperament) {
         return new Setting(
-                seed, regions, nodesPerRegion, replicas, newVats, newClients, newFaults, newTemperament, isTimed);
+                seed,
+                regions,
+                nodesPerRegion,
+                replicas,
+                newVats,
+                newClients,
+                newFaults,
+                chores,
+                newTemperament,
+                isTimed);
     }
 }

@@ -22,6 +22,7 @@ public final class Tally {
     private long runs;
     private long deliveries;
     private long faults;
+    private long restores;
     private long failures;
 
     private Tally() {}
@@ -49,6 +50,7 @@ public final class Tally {
         runs++;
         deliveries += verdict.deliveries();
         faults += verdict.faults();
+        restores += verdict.isRestored() ? 1 : 0;
         if (verdict.failed()) {
             failures++;
             failedSeeds.add(seedOf(verdict));
@@ -71,6 +73,11 @@ public final class Tally {
 
     public long faults() {
         return faults;
+    }
+
+    /** How many runs were also played on from a backup. */
+    public long restores() {
+        return restores;
     }
 
     /** How many runs failed. */

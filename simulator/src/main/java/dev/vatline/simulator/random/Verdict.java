@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * How one random run went.
  *
+ * @param isRestored whether a backup succeeded, and was played on from
  * @param failure what went wrong and how it came about, or null
  */
 public record Verdict(
         Setting setting,
         long deliveries,
         long faults,
+        boolean isRestored,
         @Nullable String failure,
         List<Step> history) {
     public boolean failed() {

@@ -32,6 +32,7 @@ class RandomRunsTest {
         assertThat(tally.runs()).isEqualTo(SEEDS);
         assertThat(tally.deliveries()).isGreaterThan(50L * SEEDS);
         assertThat(tally.faults()).isGreaterThan(5L * SEEDS);
+        assertThat(tally.restores()).isPositive();
     }
 
     @Test

@@ -1,0 +1,177 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.backup.Backup;
+import dev.vatline.node.backup.BackupException;
+import dev.vatline.node.backup.Restore;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Does a run's {@link Chore}s, and demands that they all come to an end once the world has healed. */
+final class Operator {
+    private static final String SECRET = "a secret";
+    private static final String TOKEN = "doomed";
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+    private static final int STOPS = 3;
+    /** Longer than a clean stop can take. */
+    private static final Duration STOPPING = Duration.ofSeconds(15);
+
+    private final World world;
+    private final Setting setting;
+    private final SplittableRandom dice;
+    private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
+
+    Operator(World world, Setting setting) {
+        this.world = world;
+        this.setting = setting;
+        dice = new SplittableRandom(setting.seed() * 37);
+    }
+
+    /** Comes before the programs start. */
+    void prepare() {
+        if (has(Chore.REVOKE)) {
+            world.await(amend(new Amendment.Issue(new Token(TOKEN, Tokens.digest(SECRET), Grant.everything(TOKEN)))));
+            Client client = connect("holder");
+            client.kernel();
+            unfinished.add(client.ended());
+        }
+    }
+
+    /** Comes as the faults start. */
+    void start() {
+        if (has(Chore.REVOKE)) {
+            soon(() -> amend(new Amendment.Revoke(TOKEN)));
+        }
+        if (has(Chore.ADD)) {
+            soon(() -> add("newcomer", anyFounder()));
+        }
+        if (has(Chore.DRAIN)) {
+            SimulatedNode founder = anyFounder();
+            soon(() -> add("heir", founder).thenCompose(_ -> amend(new Amendment.Drain(founder.name()))));
+        }
+        for (int stop = 0; has(Chore.STOP) && stop < STOPS; stop++) {
+            soon(() -> stop(anyFounder()));
+        }
+    }
+
+    /** Comes once the world has healed. */
+    void finish() {
+        if (setting.chores().isEmpty()) {
+            return;
+        }
+        if (has(Chore.STOP)) {
+            world.run(STOPPING);
+            world.heal();
+        }
+        unfinished.forEach(world::await);
+        awaitHealth();
+        if (has(Chore.REVOKE)) {
+            world.await(connect("latecomer").ended());
+            for (SimulatedNode node : world.nodes()) {
+                if (!node.replicas().isEmpty()
+                        && node.charter().tokens().stream()
+                                .anyMatch(token -> token.name().equals(TOKEN))) {
+                    throw world.failure(node + " still has a revoked token");
+                }
+            }
+        }
+    }
+
+    /** Under faults a backup may fail, and then there is none. */
+    Optional<Restore> backUp(Path folder) {
+        try {
+            Backup.take(admin(), world::await, folder, dice.nextLong(), world.now(), (_, _, _) -> {});
+        } catch (BackupException failed) {
+            world.trace().note(String.valueOf(failed.getMessage()));
+            return Optional.empty();
+        }
+        return Optional.of(Restore.open(folder));
+    }
+
+    private void awaitHealth() {
+        AdminClient admin = admin();
+        List<String> problems = List.of();
+        for (long second = 0; second < PATIENCE.toSeconds(); second++) {
+            AdminReply reply = world.await(admin.ask(new AdminRequest.Status()));
+            problems = reply instanceof AdminReply.Reports reports
+                    ? new Health(reports).problems()
+                    : List.of(reply.toString());
+            if (problems.isEmpty()) {
+                return;
+            }
+            world.run(Duration.ofSeconds(1));
+        }
+        throw world.failure("the cluster never became healthy: " + problems);
+    }
+
+    private CompletableFuture<?> add(String name, SimulatedNode beside) {
+        String region = beside.host().region();
+        world.startNode(name, region);
+        return amend(new Amendment.Add(name, region, Host.addressOf(name)));
+    }
+
+    private CompletableFuture<?> stop(SimulatedNode node) {
+        node.stop();
+        return after(dice.nextInt(3000)).thenRun(node::restart);
+    }
+
+    /** A drain is refused while too many nodes seem to be down, and then asked for again. */
+    private CompletableFuture<Void> amend(Amendment amendment) {
+        world.trace().note("the operator asks for " + amendment);
+        return admin().ask(new AdminRequest.Amend(amendment), PATIENCE).thenCompose(reply -> {
+            if (reply instanceof AdminReply.Refused && amendment instanceof Amendment.Drain) {
+                return after(1000).thenCompose(_ -> amend(amendment));
+            }
+            // If the first answer was lost, a token is gone by the second attempt.
+            if (reply instanceof AdminReply.Done || amendment instanceof Amendment.Revoke) {
+                return CompletableFuture.completedFuture(null);
+            }
+            throw new AssertionError(reply + " is the answer to " + amendment);
+        });
+    }
+
+    private AdminClient admin() {
+        return world.operator("east");
+    }
+
+    private CompletableFuture<Void> after(long millis) {
+        CompletableFuture<Void> due = new CompletableFuture<>();
+        world.after(Duration.ofMillis(millis), () -> due.complete(null));
+        return due;
+    }
+
+    private Client connect(String name) {
+        return world.clientProcess(name, anyFounder().host().region(), options -> options.withToken(SECRET))
+                .client();
+    }
+
+    private void soon(Supplier<CompletableFuture<?>> chore) {
+        unfinished.add(
+                after(dice.nextLong(setting.temperament().spanMillis() + 200)).thenCompose(_ -> chore.get()));
+    }
+
+    private SimulatedNode anyFounder() {
+        return world.nodes().get(dice.nextInt(setting.regions() * setting.nodesPerRegion()));
+    }
+
+    private boolean has(Chore chore) {
+        return setting.chores().contains(chore);
+    }
+}
