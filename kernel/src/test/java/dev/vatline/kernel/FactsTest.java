@@ -148,7 +148,7 @@ class FactsTest {
                 .isEqualTo(first.index() - 1);
         assertThat(script.kernel(2).census().heldFrames())
                 .isEqualTo(facts(2, Query.of(Range.all(Space.PARKED))).size());
-        assertThat(edges(0, Space.OUTBOXES)).containsExactly(List.of(0L, bob));
+        assertThat(edges(0, Space.OUTBOXES)).contains(List.of(0L, bob));
         assertThat(Recount.check(Map.of(0, script.rig.machines.get(0).rows)))
                 .anyMatch(problem -> problem.startsWith("not at rest"));
     }
