@@ -13,6 +13,7 @@ import dev.vatline.node.charter.Keeper;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.Tracer;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 final class Clerk {
     private static final int SAMPLED_REQUESTS = 10;
     private static final AdminReply NOT_HERE = new AdminReply.Unavailable("this node does not lead");
+    private static final AdminReply NOT_A_MEMBER = new AdminReply.Unavailable("this node is not in its own map");
 
     private final Node node;
 
@@ -32,7 +34,9 @@ final class Clerk {
 
     void answer(AdminRequest request, Consumer<AdminReply> reply) {
         switch (request) {
-            case AdminRequest.Status _ -> node.report(report -> reply.accept(new AdminReply.Report(report)));
+            case AdminRequest.Status _ ->
+                node.report(report -> reply.accept(
+                        report.node() == ClusterMap.NOBODY ? NOT_A_MEMBER : new AdminReply.Report(report)));
             case AdminRequest.ListFailures _ -> listFailures(reply);
             case AdminRequest.Retry(int kernel, long failure) ->
                 change(kernel, k -> k.retry(failure), "there is no such failure, or it cannot be retried", reply);
