@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -162,7 +163,13 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private static KernelOpener opener(Topology topology, ClassLoader programs) {
-        VatRuntime runtime = new VatRuntime(topology, programs);
+        VatRuntime runtime = new VatRuntime(
+                topology,
+                programs,
+                Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                        .name("vatline-program-loader")
+                        .daemon()
+                        .factory()));
         return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings);
     }
 

@@ -8,16 +8,27 @@ import dev.vatline.runtime.program.Runaways;
 import dev.vatline.runtime.vat.Backstop;
 import dev.vatline.runtime.vat.Code;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /** What runs vats' code in one process. Kernels on different threads can share it. */
 public final class VatRuntime {
     private final Topology topology;
     private final Code classPath;
-    private final ProgramCache cache = new ProgramCache();
+    private final ProgramCache cache;
     private final Runaways runaways = new Runaways();
 
-    /** Vats with no deployed program get their classes from {@code classPath}. Those are not checked or metered. */
+    /** With no thread of its own. */
     public VatRuntime(Topology topology, ClassLoader classPath) {
+        this(topology, classPath, Runnable::run);
+    }
+
+    /**
+     * Vats with no deployed program get their classes from {@code classPath}. Those are not checked or metered.
+     *
+     * @param loader checks and loads new jars while turns go on. Its threads must be platform threads.
+     */
+    public VatRuntime(Topology topology, ClassLoader classPath, Executor loader) {
+        this.cache = new ProgramCache(loader);
         this.topology = topology;
         this.classPath = Code.of(classPath);
     }

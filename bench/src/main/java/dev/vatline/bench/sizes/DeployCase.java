@@ -3,10 +3,12 @@ package dev.vatline.bench.sizes;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.bench.load.Results;
 import dev.vatline.runtime.host.FrontDesk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A program of many classes and vats: deploying it, upgrading it and rolling it back, each until every vat has answered. */
 final class DeployCase {
@@ -33,14 +35,33 @@ final class DeployCase {
                     return Promise.of(Promise.of(vat).as(Adder.class));
                 })));
         callEach(trial, vats, 101);
+        List<Adder> bystanders = IntStream.range(0, trial.cluster().nodes().size())
+                .mapToObj(kernel -> trial.create(
+                        "bystander" + kernel,
+                        Adder.class,
+                        Blueprint.of(Adder.Saved.class, 0).onKernel(kernel)))
+                .toList();
         trial.time("upgrade", () -> {
-            trial.await(desk.deploy(program, second, FrontDesk.Intent.UPGRADE, Optional.empty()));
+            watch(trial, bystanders, desk.deploy(program, second, FrontDesk.Intent.UPGRADE, Optional.empty()));
             callEach(trial, vats, 202);
         });
         trial.time("roll_back", () -> {
             trial.await(desk.rollBack(program, Optional.empty()));
             callEach(trial, vats, 103);
         });
+    }
+
+    /** Calls a vat of another program in each kernel until a change has ended, and gives the longest that this took. */
+    private static void watch(Trial trial, List<Adder> bystanders, Promise<?> change) {
+        long worstNanos = 0;
+        long endNanos = System.nanoTime() + Results.PATIENCE.toNanos();
+        for (long total = 1; !change.isSettled() && System.nanoTime() < endNanos; total++) {
+            long startNanos = System.nanoTime();
+            callEach(trial, bystanders, total);
+            worstNanos = Math.max(worstNanos, System.nanoTime() - startNanos);
+        }
+        trial.await(change);
+        trial.put("bystander_worst_ms", worstNanos / 1e6);
     }
 
     private static void callEach(Trial trial, List<Adder> vats, long expected) {

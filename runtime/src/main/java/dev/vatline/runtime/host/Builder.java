@@ -40,7 +40,7 @@ record Builder(
 
     Remote build(Order order) {
         String program = order.program();
-        if (!program.isEmpty() && !installed.containsKey(program)) {
+        if (!program.isEmpty() && (!installed.containsKey(program) || fetching.containsKey(program))) {
             Promise<Void> fetch = fetching.get(program);
             if (fetch == null) {
                 fetch = hosts.shardOf(program).subscribe(program, hosts.ownKernel());

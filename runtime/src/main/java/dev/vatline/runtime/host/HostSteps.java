@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import java.util.List;
+import java.util.Optional;
 
 /** A host's continuations. */
 interface HostSteps {
@@ -22,6 +23,16 @@ interface HostSteps {
     Remote fetched(Order order, Promise<Void> program);
 
     Remote constructed(Remote root, Promise<Remote> construction);
+
+    Promise<Void> awaitLoaded(List<String> digests);
+
+    void passedGate(String program);
+
+    Promise<ProgramInfo> releaseNow(String program, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach);
+
+    Promise<ProgramInfo> revertNow(String program, Optional<Integer> version);
+
+    Promise<Void> subscribeNow(String program, int kernel);
 
     Promise<ProgramInfo> staged(String program, List<Promise<Void>> pushes);
 

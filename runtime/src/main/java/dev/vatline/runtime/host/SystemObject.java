@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The program of every kernel's system vat. It hands the work of other hosts' calls to a {@link Shard}, a {@link
- * Builder} or a {@link Registry}.
+ * Builder}, a {@link Loading} or a {@link Registry}.
  */
 public final class SystemObject extends Reception {
     private record SessionName(String holder, String name) {}
@@ -29,6 +29,7 @@ public final class SystemObject extends Reception {
     private final Table<String, byte[]> jars = table();
     private final Table<String, Installation> installed = table();
     private final Table<String, Promise<Void>> fetching = table();
+    private final Table<String, Promise<Void>> gates = table();
 
     private final Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
 
@@ -81,7 +82,7 @@ public final class SystemObject extends Reception {
             String program, String current, Optional<String> staged, List<String> reach, List<byte[]> sent) {
         builder().install(program, new Installation(current, staged, List.of(), reach), sent);
         kernelPrograms.forget(program);
-        return Promise.done();
+        return sent.isEmpty() ? Promise.done() : loading().start(sent, List.of());
     }
 
     @Override
@@ -147,11 +148,21 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<ProgramInfo> release(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
+        return loading().whenLoaded(program, jar, steps -> steps.releaseNow(program, jar, intent, reach));
+    }
+
+    @Override
+    public Promise<ProgramInfo> releaseNow(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
         return registry().release(program, jar, intent, reach);
     }
 
     @Override
     public Promise<ProgramInfo> revert(String program, Optional<Integer> version) {
+        return loading().inTurn(program, () -> revertNow(program, version), steps -> steps.revertNow(program, version));
+    }
+
+    @Override
+    public Promise<ProgramInfo> revertNow(String program, Optional<Integer> version) {
         return registry().revert(program, version);
     }
 
@@ -172,12 +183,28 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<Void> subscribe(String program, int kernel) {
+        return loading()
+                .inTurn(program, () -> subscribeNow(program, kernel), steps -> steps.subscribeNow(program, kernel));
+    }
+
+    @Override
+    public Promise<Void> subscribeNow(String program, int kernel) {
         return registry().subscribe(program, kernel);
     }
 
     @Override
     public Promise<Void> push(String program, int kernel, boolean withJars) {
         return registry().push(program, kernel, withJars);
+    }
+
+    @Override
+    public Promise<Void> awaitLoaded(List<String> digests) {
+        return loading().awaitLoaded(digests);
+    }
+
+    @Override
+    public void passedGate(String program) {
+        loading().passedGate(program);
     }
 
     @Override
@@ -206,8 +233,13 @@ public final class SystemObject extends Reception {
         return new Registry(programs, schemas, jars, kernelPrograms.cache(), hosts, this::waitFor);
     }
 
+    private Loading loading() {
+        requireHost();
+        return new Loading(gates, kernelPrograms.cache(), this::waitFor);
+    }
+
     private HostSteps waitFor(Collection<? extends Remote> promises, @Nullable Duration timeout) {
-        return afterSome(promises.size(), promises, timeout);
+        return promises.isEmpty() && timeout != null ? after(timeout) : afterSome(promises.size(), promises, timeout);
     }
 
     private void requireHost() {

@@ -2,7 +2,9 @@ package dev.vatline.runtime.program;
 
 import java.lang.ref.SoftReference;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -12,11 +14,47 @@ import java.util.function.Supplier;
 public final class ProgramCache {
     private final Map<String, SoftReference<LoadedProgram>> loaded = new ConcurrentHashMap<>();
 
+    private final Set<String> loading = ConcurrentHashMap.newKeySet();
+
+    /** Each is given out once, since a jar may pass when it is sent again. */
+    private final Map<String, ProgramRefused> refused = new ConcurrentHashMap<>();
+
+    private final Executor loader;
+
+    /** @param loader where {@link #loadAhead} works */
+    public ProgramCache(Executor loader) {
+        this.loader = loader;
+    }
+
+    /** Starts on what {@link #get} would do, which takes about a millisecond a class. */
+    public void loadAhead(String digest, byte[] jar) {
+        if (loading.add(digest)) {
+            loader.execute(() -> {
+                try {
+                    refused.remove(digest);
+                    get(digest, () -> jar);
+                } catch (ProgramRefused refusal) {
+                    refused.put(digest, refusal);
+                } finally {
+                    loading.remove(digest);
+                }
+            });
+        }
+    }
+
+    public boolean isLoading(String digest) {
+        return loading.contains(digest);
+    }
+
     /** Throws {@link ProgramRefused} if the jar does not pass its checks. */
     public LoadedProgram get(String digest, Supplier<byte[]> jar) {
         SoftReference<LoadedProgram> known = loaded.get(digest);
         LoadedProgram program = known == null ? null : known.get();
         if (program == null) {
+            ProgramRefused refusal = refused.remove(digest);
+            if (refusal != null) {
+                throw refusal;
+            }
             // Threads that race each load a copy, and none waits for another.
             program = LoadedProgram.load(jar.get());
             loaded.values().removeIf(reference -> reference.refersTo(null));

@@ -58,6 +58,25 @@ class DeployTest {
     }
 
     @Test
+    void changesThatAreSentWithoutWaitingKeepTheirOrderWhileTheirJarsLoad() {
+        Promise<ProgramInfo> refused = send("other", new byte[] {1}, FrontDesk.Intent.DEPLOY);
+        Promise<ProgramInfo> first = send("other", FIRST, FrontDesk.Intent.DEPLOY);
+        Promise<ProgramInfo> again = send("other", FIRST, FrontDesk.Intent.DEPLOY);
+        Till till = client.create("a", Till.class, Blueprint.of("Shop").fromProgram("other"));
+
+        assertThatThrownBy(() -> client.await(refused)).hasMessageContaining("not a jar");
+        assertThat(client.await(first).version()).isEqualTo(1);
+        assertThat(client.await(again).version()).isEqualTo(1);
+        assertThat(client.await(till.version())).startsWith("first");
+
+        Promise<ProgramInfo> upgraded = send("other", SECOND, FrontDesk.Intent.UPGRADE);
+        Promise<ProgramInfo> rolledBack = client.frontDesk().rollBack("other", Optional.empty());
+        assertThatThrownBy(() -> client.await(rolledBack)).hasMessageContaining("an earlier change");
+        assertThat(client.await(upgraded).version()).isEqualTo(2);
+        world.assertTablesEmpty();
+    }
+
+    @Test
     void aRollbackKeepsWhatEitherVersionSaved() {
         Till till = client.create("a", Till.class, SHOP);
         client.await(till.add(5));

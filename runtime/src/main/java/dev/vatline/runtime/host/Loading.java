@@ -1,0 +1,59 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Table;
+import dev.vatline.runtime.program.Jar;
+import dev.vatline.runtime.program.ProgramCache;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Waits for jars to be loaded away from the kernel's thread. That is only a head start: a leader that takes over finds
+ * nothing loading, goes on, and loads the jar in the turn that needs it.
+ *
+ * @param gates for each program with a jar on its way to the {@link Registry}, what the latest one waits for
+ */
+record Loading(Table<String, Promise<Void>> gates, ProgramCache cache, Waits waits) {
+    private static final Duration LOOK_EVERY = Duration.ofMillis(10);
+
+    /** Resolves once these jars are loaded or refused, and the other promises have settled. */
+    Promise<Void> start(List<byte[]> jars, List<Promise<Void>> others) {
+        List<String> digests = jars.stream().map(Jar::digest).toList();
+        for (int index = 0; index < jars.size(); index++) {
+            cache.loadAhead(digests.get(index), jars.get(index));
+        }
+        return waits.after(others, null).awaitLoaded(digests);
+    }
+
+    Promise<Void> awaitLoaded(List<String> digests) {
+        return digests.stream().anyMatch(cache::isLoading)
+                ? waits.after(LOOK_EVERY).awaitLoaded(digests)
+                : Promise.done();
+    }
+
+    /** Saves a step that runs once the jar is loaded, and after those of the program's earlier jars. */
+    <T> T whenLoaded(String program, byte[] jar, Function<HostSteps, T> step) {
+        Promise<Void> gate =
+                start(List.of(jar), Stream.ofNullable(gates.get(program)).toList());
+        gates.put(program, gate);
+        T result = step.apply(waits.after(gate));
+        waits.after(gate).passedGate(program);
+        return result;
+    }
+
+    /** Does something to a program now, or in a step behind its jars that are still loading. */
+    <T> T inTurn(String program, Supplier<T> now, Function<HostSteps, T> step) {
+        Promise<Void> gate = gates.get(program);
+        return gate == null ? now.get() : step.apply(waits.after(gate));
+    }
+
+    void passedGate(String program) {
+        Promise<Void> gate = gates.get(program);
+        if (gate != null && gate.isSettled()) {
+            gates.remove(program);
+        }
+    }
+}
