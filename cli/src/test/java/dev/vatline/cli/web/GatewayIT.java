@@ -21,7 +21,7 @@ class GatewayIT {
 
     @BeforeAll
     static void start() {
-        cluster = LocalCluster.start(ClusterPlan.of(3).heapMebibytes(256));
+        cluster = LocalCluster.start(ClusterPlan.of(3));
         try (Client client = Client.connect(cluster.operatorOptions())) {
             Player.createRing(client, 3);
             client.await(client.create("bank", Bank.class, Blueprint.of(Branch.class)));
@@ -34,7 +34,7 @@ class GatewayIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"calls", "order", "manual", "tokens", "memory"})
+    @ValueSource(strings = {"calls", "order", "manual", "tokens"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
     }

@@ -1,0 +1,19 @@
+package dev.vatline.cli.web;
+
+import dev.vatline.client.Client;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.LocalCluster;
+import org.junit.jupiter.api.Test;
+
+/** JavaScript sessions that ask for more than the nodes' heaps hold. */
+class GatewayMemoryIT {
+    @Test
+    void sessionsStayWithinTheirBudgets() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(3).heapMebibytes(256))) {
+            try (Client client = Client.connect(cluster.operatorOptions())) {
+                Player.createRing(client, 3);
+            }
+            Scripts.run(cluster, "gateway/memory.test.js");
+        }
+    }
+}
