@@ -12,7 +12,7 @@ tests or by a test of its own.
 | A client's calls swap | A call on a settled result was overtaken by the next call on its value. Seed 134 on whole clusters | To pass a result that has retired, the client makes a new promise and resolves it in one request. The client took promise and value for one reference at once, and the kernel only when its inbox got that far | The kernel settles such a promise within the request |
 | Late resolution | A client got a call through a promise before it heard of the promise, in 8 of 4,000 seeds. It was caught before it was committed | The fix above queued the news behind mail that was already in the inbox | That news goes first |
 | A promise never breaks | A vat waited for ever, in 9 of 20,000 seeds | A call to an object of a dead client was refused by its successor, which kept the call's references until a garbage collection. One was a resolver | The successor releases them at once |
-| A third copy overtakes | A call was overtaken, in seeds 210812 and 223603. Seeds 200,001 to 300,800 found it, after the first 100,000 had passed | A settled entry that had been given two live copies remembered only its later close. Within one kernel that frame was checked alone, not against the mark below which all have passed. So the entry retired while its earlier call and close were parked, and a third copy overtook that call | An entry lingers until all its earlier frames have passed, also within one kernel. Both seeds are in the tests, and fail without the fix |
+| A third copy overtakes | A call was overtaken, in seeds 210812 and 223603. Seeds 200,001 to 300,800 found it, after the first 100,000 had passed | A settled entry that had been given two live copies remembered only its later close. Within one kernel that frame was checked alone, not against the mark below which all have passed. So the entry retired while its earlier call and close were parked, and a third copy overtook that call | An entry lingers until all its earlier frames have passed, also within one kernel. Lingering until the splice has passed now covers this too, and `SpliceTest` has that |
 | A needless slow splice | A direct call came as late as by the old path, in 78 of 300 timed seeds once the time check could tell | A copy said that it followed calls, but not whose. So a promise that came back after the holder's own calls counted as following someone else's | A copy names the last call that it follows ([splices](splices.md)) |
 
 Writing the model of a client takeover also showed that the successor answered such calls with "did not run", though its

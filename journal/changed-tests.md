@@ -17,6 +17,8 @@ it could be done, the old form was run again on the product as it is.
 | `ScaleTest` subtracts one directory turn for each vat that a client creates | That turn is on the client's own kernel wherever the name lives. The factor of two is the same | Right for the directory. A kernel with a busy client does carry that turn |
 | A node that cannot reach the map's leader refuses an unknown token as retryable | This changed the product. The token may be newer than the node's map. Nobody is let in, and `AccessTest` still demands a final refusal from a node that can ask | Right |
 | The archive's crash sweep sends its payments 10 ms apart | That gives more writes to crash at, but no longer a crash in one large batch | **Narrowed.** It now runs both ways |
+| Seeds 210812, 223603 and 259060 are no longer pinned | The first two pass with their bug put back, since any change to the kernel gives a seed another run. `SpliceTest` and an ablation cover the rule behind the third | They had stopped testing anything |
+| `UpgradeStormTest` replaces the one seed of an upgrade among faults | The same faults and calls, on six seeds. It adds a rollback, a new node and the order of the calls | Stricter |
 | `aLongLoopOfStepsAnswersItsCaller` failed, and then passed | The test and the simulator's guard are unchanged. It fails just before 5a84fde and passes there. The driver had been spinning while it waited to gather a batch that was full | The product was fixed |
 
 ## A promise that comes back unseen

@@ -33,3 +33,16 @@ The holder itself was safe, since its handle on the object kept the splice. A th
 
 It needs three slow links at once, and over 200,000 random runs had not met it. The entry now also lingers until its splice has passed. The
 last test in `SpliceTest` is this story, and failed before the fix.
+
+## Two searches that did not find it
+
+With the bug put back, we tried to build random runs that would meet it. Both were removed.
+
+| Search | Runs | Found it |
+|---|---|---|
+| Programs that only spread one promise from vat to vat, while many links freeze | About 120,000 | Twice |
+| A driver that picks each call, pass and release itself, for one object and a few vats | About 60,000 | Never |
+
+The second was no better at a shallower bug either. With the wait for direct calls taken out it failed 9 of 2,000 seeds, and the ordinary
+programs 6, in about the same time. Neither found anything new. The order needs five moves and about seven links each in the right
+state, so it was found by trying to prove an invariant, and its test spells the order out.

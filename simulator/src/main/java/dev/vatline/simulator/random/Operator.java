@@ -139,8 +139,7 @@ final class Operator {
             if (reply instanceof AdminReply.Refused && amendment instanceof Amendment.Drain) {
                 return after(1000).thenCompose(_ -> amend(amendment));
             }
-            // If the first answer was lost, a token is gone by the second attempt.
-            if (reply instanceof AdminReply.Done || amendment instanceof Amendment.Revoke) {
+            if (reply instanceof AdminReply.Done) {
                 return CompletableFuture.completedFuture(null);
             }
             throw new AssertionError(reply + " is the answer to " + amendment);

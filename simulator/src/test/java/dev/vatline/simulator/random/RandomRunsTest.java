@@ -36,17 +36,6 @@ class RandomRunsTest {
     }
 
     @Test
-    void anEntryThatWasGivenTwoCopiesLingersUntilBothPathsAreClosed() {
-        assertThat(run(210_812).symptom()).isEmpty();
-        assertThat(run(223_603).symptom()).isEmpty();
-    }
-
-    @Test
-    void aPromiseThatComesBackInAnUnopenedValueAfterTheHoldersOwnCallCostsNoTime() {
-        assertThat(run(259_060).symptom()).isEmpty();
-    }
-
-    @Test
     void aSeedReproducesItsRunExactly() {
         LongStream.rangeClosed(1, 8)
                 .parallel()
