@@ -6,6 +6,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -99,8 +100,12 @@ public final class ClusterOptions {
         if (tokenFile == null) {
             return System.getenv("VATLINE_TOKEN");
         }
-        String token = Files.readString(tokenFile);
+        String token = new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8);
         PrivateFiles.requirePrivate(tokenFile);
+        if (!token.matches("\uFEFF?\\s*[!-~]+\\s*")) {
+            throw new IllegalArgumentException(
+                    tokenFile + " does not hold a token: it must have the one line that 'vatline token' wrote, as UTF-8");
+        }
         return token;
     }
 }

@@ -12,6 +12,7 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.io.IOException;
 import java.net.URI;
@@ -82,7 +83,7 @@ public final class ConfigFile {
                 new NodeConfig.TlsFiles(
                         tls.readableFile("authority"), tls.readableFile("certificate"), tls.readableFile("key")),
                 top.has("web") ? web(top, tls, listen) : null,
-                tracing(top),
+                tracing(top, file),
                 founding,
                 tuning(top));
     }
@@ -128,11 +129,14 @@ public final class ConfigFile {
                 web.number("max_connections", 10_000, 1, Integer.MAX_VALUE));
     }
 
-    private static NodeConfig.Tracing tracing(Section top) {
+    private static NodeConfig.Tracing tracing(Section top, Path file) {
         Section tracing = top.section("tracing", "one_in", "collector", "authorization");
         String authorization = tracing.has("authorization") ? tracing.text("authorization") : null;
         if (authorization != null && !authorization.matches("[ -~]+")) {
             throw tracing.mistake("authorization", "must be one line of ASCII, such as \"Bearer TOKEN\"");
+        }
+        if (authorization != null) {
+            PrivateFiles.requirePrivate(file);
         }
         return new NodeConfig.Tracing(
                 tracing.number("one_in", 0, 0, Integer.MAX_VALUE),

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -134,6 +135,16 @@ class ConfigFileTest {
         assertThatThrownBy(() -> read(SAMPLE.replace("ab".repeat(32), "vat_secret")))
                 .hasMessageContaining(":12: cluster.admin_token_sha256 must be")
                 .hasMessageNotContaining("vat_secret");
+    }
+
+    @Test
+    void aFileWithASecretMustBePrivate() throws IOException {
+        Path file = Files.writeString(folder.resolve("node.toml"), SAMPLE + "[tracing]\nauthorization = 'Bearer x'\n");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+        assertThatThrownBy(() -> ConfigFile.read(file)).hasMessageContaining("chmod 600");
+
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+        assertThat(ConfigFile.read(file).tracing().authorization()).isEqualTo("Bearer x");
     }
 
     @Test

@@ -79,6 +79,23 @@ class AccessTest {
     }
 
     @Test
+    void aSessionIsTakenOverOnlyByItsOwnHolder() {
+        operator.amend(new Amendment.Issue(TELLER));
+        Client owner = named("owner", World.TOKEN);
+        owner.await(Traffic.create(owner, "bank/1", 0));
+
+        Client stranger = named("stranger", SECRET);
+        assertThat(stranger.await(stranger.lookup("bank/1", Traffic.Tally.class).count(1)))
+                .isEqualTo(1);
+        world.run(Duration.ofSeconds(1));
+        assertThat(owner.ended()).isNotDone();
+
+        named("standby", World.TOKEN).kernel();
+        assertThat(world.await(owner.ended()).type()).isEqualTo("SessionEnded");
+        assertThat(stranger.ended()).isNotDone();
+    }
+
+    @Test
     void administrationNeedsItsOwnRight() {
         operator.amend(new Amendment.Issue(TELLER));
         Token better = new Token("better", Tokens.digest("better"), Grant.everything("teller"));
@@ -192,6 +209,11 @@ class AccessTest {
 
     private Probe bare() {
         return new Probe(world, "east-1", new Peer.Client());
+    }
+
+    private Client named(String process, String token) {
+        return world.clientProcess(process, "east", options -> options.withToken(token).named("feed").onKernel(0))
+                .client();
     }
 
     private Client teller() {
