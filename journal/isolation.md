@@ -1,80 +1,93 @@
-# Isolation: an allow-list and a meter in the bytecode
+# Isolation: an allow-list, a meter and a watchdog
 
-**Problem.** Vats of many programs share a kernel's thread. Java 25 has no security manager and cannot stop a thread, and a
-process for each vat would cost far more than the microsecond that a turn takes.
+**Problem.** Vats of many programs share a kernel's thread. Java 25 has no security manager and no `Thread.stop`, and a
+process for each vat would cost far more than the microsecond that a turn takes. [Static fields](static-fields.md) have their own
+entry.
 
-**Statics are judged by their values.** A rule on declared types must either refuse `static final List<String> NAMES =
-List.of(...)` or accept an `ArrayList`. So every class is initialized at loading, under the meter, and what its static fields
-reach is walked. Initializing at once has a second reason: an initializer that was aborted in one vat's turn would leave its class
-broken for all. The compiler's own static arrays (`$VALUES`, `$SwitchMap$`) are mutable, so each read of one is rewritten to
-copy it.
+## The program's own code is metered
 
-**Aborts stick.** A program can catch any error, so once a limit is passed every later call to the meter throws again, including
-the one at the start of each handler. That alone would loop for ever, because `javac` lets a `finally` handler guard its own
-first instruction. Those ranges are trimmed, and handlers that jump backward are refused.
+Its bytecode is rewritten to count calls and backward jumps. A program can catch any error, so once a limit is passed every later
+call to the meter throws again, including the one at the start of each handler. That alone would loop for ever, because `javac`
+lets a `finally` handler guard its own first instruction. Those ranges are trimmed, and handlers that jump backward are refused.
 
-**Counting steps is not enough.** These escape it, and each now has a guard and a test: a slow JDK call in a loop (processor
-time); `LongStream.range(0, MAX).sum()`, which runs none of the program's code (a metering filter on stream sources);
-`s = s + s`, which needs only 30 steps (allocation is read after JDK calls); sizes given as numbers (checked before the call);
-regular expressions (the text counts its reads); and repeated squaring (results are bounded).
+Each reference to a JDK method becomes a small method of the program's, since `list.forEach(text::append)` would otherwise run
+none of its code. The first attempt dropped stack maps between the two rewrites, and every loop failed to load: the class file API
+finds backward jump targets from them.
 
-**Cost**, on a loop of 1,000 `HashMap.merge` calls (processor time, median of seven rounds):
+The allowance of memory was a fixed 128 MiB. The last call before a check can double what is live, which is too close on a
+512 MiB heap, so it is now at most an eighth of the heap.
 
-| | Time |
+## Forecasting the JDK's time failed
+
+The first design worked out each JDK call's cost from its operands: a walk of every key before it was hashed, the product of two
+sizes before `removeAll`, a text that counted a regular expression's reads. It was never complete. A generated sweep of 5,500
+calls found 34 escapes whose causes we had not guessed, and a second found two more. Five kinds were left that no look at the
+operands can foresee: colliding keys, sorting long strings that start alike, functions composed with themselves, a regular
+expression that backtracks without reading, and a collection that misstates its size. It was also slow, and it aborted
+`removeAll` on two lists of 23,000 that might have been quick. It is in commit 5f4780e.
+
+| Option | Verdict |
 |---|---|
-| Not metered | 13.0 µs |
-| Allocation read after every JDK call and lambda | 49.9 µs |
-| Not after lambdas, or calls that add at most one element | 17.4 µs |
+| More forecasts and replacements | Backtracking without reading needs a regular expression engine of our own, and nothing shows when the list is complete. Not built. |
+| A metered copy of the JDK's classes | `String` cannot be copied, and every value would need converting at the boundary. Not built. |
+| An agent that adds checks to the JDK's classes in place | The kernel would pay for them too. Not built. |
+| Run the turn on a thread that can be abandoned | The thread goes on using a core for good. Not built. |
+| **Throw into the thread, as a debugger does** | Chosen. In a trial it ended five kinds of endless call in 0.5 to 4 ms. |
 
-A counter increment takes the same time with and without the meter, within the noise (0.7 to 1.0 µs). The processor clock is
-first read after 4,096 steps, so a short turn never pays for it.
+## The watchdog
 
-**The limit on allocation follows the heap.** It was a fixed 128 MiB. Nodes exit when they run out of memory, and the last call
-before a check can double what is live, which is too close on a 512 MiB heap. It is now at most an eighth of the heap.
+One thread reads each running turn's processor time and allocation every 5 ms. Past a limit it sets a flag, which metered code
+obeys. Force is for a thread that is still in the same call a millisecond later: it is suspended, its stack is read, and the error
+is thrown only if every frame above the caller is in a part of the JDK that shares nothing. `Thread.stop` was unsafe because it
+could strike anywhere. Here the allow-list has already ruled out locks and shared state in the caller.
 
-**One call can hide its cost in its operands.** The guards above left `String.format("%2000000000d", 1)`, and `toString` or
-`hashCode` on lists that share their parts. Three kinds of fix close most of that:
+The JVM's tool interface is reached with no native code of ours: `Stopper` binds three `native` methods to it through the foreign
+function API. What went wrong:
 
-- *Method references were the widest hole.* `list.forEach(text::append)` runs none of the program's code. Refusing references to
-  guarded methods had worked while those were few, but not once `toString` and `add` were among them. Each reference to a JDK
-  method now becomes a small method of the program's, and is metered like any other. The first attempt dropped stack maps
-  between the two rewrites, and every loop failed to load: the class file API finds backward jump targets from them.
-- *A walk before the call* visits a value as the JDK will, and charges a step for each part. It needs no memory of what it has seen,
-  since the point is to count shared parts again. `List.add` is not walked, and `Set.add` is.
-- *Metered replacements* for collectors that hash or join, and for `replaceAll`.
+- **JNI's local references end when the thread next runs any native method**, and the interpreter runs one to read a memory
+  segment. The trial worked by luck, and `-Xcheck:jni` showed it. The three that are needed are now made global at once, and
+  threads and errors are passed as a native method's arguments.
+- **Stopping a thread also interrupts it.** Every unit test passed. On real nodes the loop's next read closed its log file, one
+  replica after another. The turn now clears the interrupt, and the tutorial's test stops a call on real nodes.
+- **The serial collector compiles counted loops with no safepoint.** One stop took 592 ms. The nodes now ask for safepoints.
+- **Memory is a race.** A formatter that doubled a 1 MB literal filled a 256 MiB heap before a second look 5 ms later. An overdue
+  turn is now looked at every 0.5 ms. Calls that allocate at once or at the speed of a copy keep their forecasts, and so does
+  `indexOf`, which the JVM runs as code of its own. Programs may no longer implement a collection or a text, whose size the JDK
+  would believe.
 
-**Reading the list was not enough.** After fixing all that we could think of, we generated about 5,500 calls by reflection over the
-allowed classes (of `java.time`, only six), with huge, negative and heavily shared operands, and ran each under the meter with a
-256 MiB heap and 4 s. 20 ran out of memory and 14 ran too long, from causes that we had not guessed:
+`Sweep`, among the runtime's tests, now calls every allowed JDK method for which it has operands, with 30 ms and a 256 MiB heap.
+That is 4,932 methods; it lacks an operand for 1,793. Its first run of about 24,000 calls found that formatter, and
+`copyOfRange` with a length that overflows. Two more seeds, 42,000 calls, found nothing, and the slowest call took 149 ms. A sweep of single calls is evidence, not proof.
 
-| Call | Cause |
-|---|---|
-| `Arrays.copyOfRange(a, -2e9, 0)` | It allocates before it checks the start |
-| `Set.of`, `Map.of`, `toMap` | The message about a repeated key prints the key |
-| `toLowerCase` | Very slow on long text full of `İ` and `Σ` |
-| `equals` on lists of long strings | The walk counted parts, and not their length |
-| `splits`, `rngs`, `equiDoubles` | Endless streams that are inherited from an interface |
-| `HexFormat`, MIME encoders | A separator is repeated for each byte or line |
+## A runaway turn deposed its leader
 
-With those fixed there were none. Then sharing was built with `List.of` instead of `nCopies`, whose `equals` takes a short cut,
-and that found `Predicate.isEqual` and `Collections.replaceAll`. A sweep of single calls says little about pairs of them.
+The limit was 1 s, and followers elect a new leader after 0.9 s of silence. So the failure was never saved, and the next leader ran
+the turn again. No simulated test could see this, since computing is free there. On three real nodes, two such calls caused ten
+elections among the groups, and took 3.5 and 4.9 s, command line included.
 
-Two more holes were ours. A table read fetched rows in batches sized by the rows before, so sixteen small rows could be followed by
-128 of 16 MiB: the kernel now reads keys first, and stops at 4 MiB of values. And each class's initializer had an allowance of its own,
-though what it makes stays for good.
+With 500 ms, eight runaway calls caused none. A cold turn can spend much of that loading classes and locales, so the watchdog
+does not count the looks that find it doing so. A limit on wall time would have been surer, but would abort innocent turns on a
+busy machine.
 
-The loop above now takes 21.1 µs, on a busier machine, and a counter increment 1.0 µs with or without the meter.
+Processor time can still stretch. So a node remembers what it aborted, and gives the same message 25 ms if it meets it again under
+a new leadership. With three nodes and two busy loops on one core, two runaway calls ended after 5.7 and 7.9 s, one of them by that rule.
 
-**No backstop for a full heap.** Three were considered, and none built:
+## Cost
 
-| Option | Why not |
-|---|---|
-| Stop exiting on `OutOfMemoryError`, and fail the turn | The error goes to whichever thread allocates next. If a library catches it and goes on, a replica may continue from half-changed state. That trades an outage for a wrong answer. |
-| Note the running turn on disk, and refuse it after a restart | The note cannot tell a guilty turn from one that was running when the node was killed, and each replica still dies once. |
-| After a takeover, commit "about to run this" before each turn | The note would reach the next leader, but has the same doubt, and costs a commit for each turn just when a backlog is waiting. |
+Microseconds of processor time for a whole turn, from `MeterCost`: the median of three alternating runs, and the worst. The
+middle column also has the older encoding of values, which matters only to the first row.
 
-What is sound is there: a `StackOverflowError`, or an `OutOfMemoryError` that the JDK throws for an impossible size, aborts the
-turn even if the program catches it, since it may have struck inside the runtime's own work.
+| Turn | Unmetered | With forecasts of time | With the watchdog |
+|---|---|---|---|
+| One counter increment | 0.6 (0.6) | 1.1 (2.9) | 0.9 (0.9) |
+| 1,000 map updates | 8.4 (8.6) | 19.5 (25) | 11.3 (12.1) |
+| 10,000 steps of arithmetic | 8.6 (8.7) | 11.1 (11.3) | 9.2 (9.8) |
+| 3,200 recursive calls | 2.8 (2.9) | 12.8 (13.6) | 11.5 (12.3) |
+| Sorting and grouping 1,000 records in streams | 55 (58) | 183 (185) | 87 (99) |
+| 4,000 `BigDecimal` operations | 11.7 (12.4) | 116 (120) | 24 (25) |
+| Formatting 250 lines | 31 (31) | 117 (128) | 38 (39) |
+| 250 matches of a regular expression | 22 (27) | 55 (57) | 28 (30) |
 
-**Not solved.** The manual lists calls that can still run without bound. Closing them all means metering a copy of the JDK's
-classes, or a process boundary. The manual says plainly that this is not a sandbox for hostile code.
+The old meter asked the JVM what the thread had allocated after most JDK calls. That is now put off until about a mebibyte can have been,
+judged by the length of what calls return. A method with no call or loop is not metered. What is left in recursion is finding the
+thread's meter; passing it as an argument would change every signature, and was not tried.

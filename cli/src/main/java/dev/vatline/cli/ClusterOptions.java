@@ -103,8 +103,8 @@ public final class ClusterOptions {
         String token = new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8);
         PrivateFiles.requirePrivate(tokenFile);
         if (!token.matches("\uFEFF?\\s*[!-~]+\\s*")) {
-            throw new IllegalArgumentException(
-                    tokenFile + " does not hold a token: it must have the one line that 'vatline token' wrote, as UTF-8");
+            throw new IllegalArgumentException(tokenFile
+                    + " does not hold a token: it must have the one line that 'vatline token' wrote, as UTF-8");
         }
         return token;
     }

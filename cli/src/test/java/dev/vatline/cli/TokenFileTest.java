@@ -19,7 +19,8 @@ class TokenFileTest {
 
     @Test
     void anEditorsMarksAreNoPartOfTheToken() throws IOException {
-        assertThat(read("\uFEFFvat_abc \r\n", StandardCharsets.UTF_8, "rw-------")).isEqualTo("vat_abc");
+        assertThat(read("\uFEFFvat_abc \r\n", StandardCharsets.UTF_8, "rw-------"))
+                .isEqualTo("vat_abc");
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.tls.Authority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,7 +70,9 @@ class SamplesTest {
                     .filter(block -> block.language().equals("toml"))
                     .forEach(block -> toml.append(block.text()));
         }
-        NodeConfig config = ConfigFile.read(Files.writeString(folder.resolve("eu-1.toml"), toml));
+        Path file = folder.resolve("eu-1.toml");
+        PrivateFiles.create(file, toml.toString());
+        NodeConfig config = ConfigFile.read(file);
         assertThat(config.readTls().nodeName()).isEqualTo("eu-1");
         assertThat(config.tracing().oneIn()).isPositive();
     }

@@ -22,15 +22,16 @@ import java.util.stream.Stream;
 final class Places {
     private final Map<String, ClassModel> classes;
 
-    /** Every read or write of a field, by the field's name. */
+    /** Every read or write of a field, by its name after that of each class which could have declared it. */
     private final Map<String, List<Site>> accesses = new HashMap<>();
 
     Places(Map<String, ClassModel> classes) {
         this.classes = classes;
         sites().forEach(site -> {
             if (site.element() instanceof FieldInstruction access) {
-                accesses.computeIfAbsent(access.name().stringValue(), _ -> new ArrayList<>())
-                        .add(site);
+                lineage(access.owner().asInternalName())
+                        .map(type -> type.thisClass().asInternalName() + "." + access.name().stringValue())
+                        .forEach(field -> accesses.computeIfAbsent(field, _ -> new ArrayList<>()).add(site));
             }
         });
     }
@@ -49,11 +50,7 @@ final class Places {
     }
 
     List<Site> accesses(String owner, String field) {
-        return accesses.getOrDefault(field, List.of()).stream()
-                .filter(site -> lineage(
-                                ((FieldInstruction) site.element()).owner().asInternalName())
-                        .anyMatch(type -> type.thisClass().name().equalsString(owner)))
-                .toList();
+        return accesses.getOrDefault(owner + "." + field, List.of());
     }
 
     /** Its first line. An interface can have none, and then a class that implements it is named too. */

@@ -6,7 +6,6 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import dev.vatline.api.Failure;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
-import dev.vatline.runtime.vat.Code;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -110,44 +109,30 @@ public final class Sweep {
     private void run(List<Call> calls) {
         files.put("app/Calls.class", write(calls));
         LoadedProgram program = LoadedProgram.load(Jars.zip(files));
-        List<Throwable> thrown = new ArrayList<>();
-        Bench bench = Jars.bench(noting(program, thrown));
+        Bench bench = Jars.bench(program);
         long app = bench.create("app.App");
         program.limitProcessorTime(LIMIT);
         for (int index = 0; index < calls.size(); index++) {
-            thrown.clear();
+            boolean isHeapFull = false;
             long startNanos = Meter.THREADS.getCurrentThreadCpuTime();
             String outcome = "returned";
             try {
                 bench.ask(app, "run", index);
             } catch (Failure failure) {
                 outcome = failure.type().equals("TurnAborted") ? "aborted" : "threw";
+            } catch (OutOfMemoryError error) {
+                // The JDK also throws this itself, for a size that no heap could hold.
+                isHeapFull = String.valueOf(error.getMessage()).matches("Java heap space.*|GC overhead.*");
+                outcome = "threw";
             }
             long nanos = Meter.THREADS.getCurrentThreadCpuTime() - startNanos;
             slowestNanos = Math.max(slowestNanos, nanos);
-            boolean isHeapFull = thrown.stream()
-                    .anyMatch(error -> error instanceof OutOfMemoryError
-                            && String.valueOf(error.getMessage()).matches("Java heap space.*|GC overhead.*"));
             if (isHeapFull || nanos > OVERRUN.toNanos()) {
                 outcome = "escaped";
                 System.out.println((isHeapFull ? "heap" : nanos / 1_000_000 + " ms") + ": " + calls.get(index));
             }
             counts.merge(outcome, 1, Integer::sum);
         }
-    }
-
-    private static Code noting(LoadedProgram program, List<Throwable> thrown) {
-        return (Code) java.lang.reflect.Proxy.newProxyInstance(
-                Code.class.getClassLoader(), new Class<?>[] {Code.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("noteThrown")) {
-                        thrown.add((Throwable) arguments[0]);
-                    }
-                    try {
-                        return method.invoke(program, arguments);
-                    } catch (java.lang.reflect.InvocationTargetException error) {
-                        throw error.getCause();
-                    }
-                });
     }
 
     private static List<Class<?>> allowedClasses(String classNames) throws IOException {

@@ -212,7 +212,10 @@ class AccessTest {
     }
 
     private Client named(String process, String token) {
-        return world.clientProcess(process, "east", options -> options.withToken(token).named("feed").onKernel(0))
+        return world.clientProcess(
+                        process,
+                        "east",
+                        options -> options.withToken(token).named("feed").onKernel(0))
                 .client();
     }
 

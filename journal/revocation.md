@@ -1,0 +1,28 @@
+# Revoking a token when a node is cut off
+
+**Problem.** Every node checks tokens against its own copy of the charter, so that no call waits for the keepers. A node that missed
+a revocation went on accepting the token, while the command said that it was revoked.
+
+| Option | Verdict |
+|---|---|
+| Refuse clients once the copy is some minutes old | Losing two of the three keepers would stop every client, and a region that is cut off would stop serving itself |
+| Ask the keepers at each connection | The same, and it does nothing for a connection that is open |
+| Every node that hears tells all its peers | A packet between every pair of nodes, and a push can be missed |
+| Let the operator's command carry the charter to each node | A node would have to take a map from a client |
+| **Go on serving, ask peers, and report who has not confirmed** | Chosen |
+
+A node asks only while the keepers do not answer it, so a healthy cluster sends nothing more. Asking every node in turn would end
+in a connection between every pair, so it asks those that it is connected to, and those at distances of 1, 2, 4 and so on in the map.
+
+**The worse hole was another.** A node that restarts with an old charter takes clients before its first check-in. A revoked token
+that could administer could connect then, and have the keepers issue it a new token, since they trusted the node that passed the
+request on. The test does just that, and succeeds without the fix. A request for an amendment now carries the version in which its
+token was found, and the keepers take it only from the newest.
+
+**A wrong guess.** The first test of asking peers cut a node off from the keepers alone, and passed with the asking switched off: a
+node that shares a kernel with it told it anyway. The test now also leaves it one peer that it has never spoken to.
+
+Revoking was not safe to repeat: a request whose answer was lost came back as "no such token". The keepers now accept it, and the
+command looks for a misspelt name beforehand.
+
+**Left.** Nothing can be revoked while most keepers are down. A node confirms a revocation a moment before it has saved it.
