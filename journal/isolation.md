@@ -50,20 +50,21 @@ function API. What went wrong:
 - **Stopping a thread also interrupts it.** Every unit test passed. On real nodes the loop's next read closed its log file, one
   replica after another. The turn now clears the interrupt, and the tutorial's test stops a call on real nodes.
 - **The serial collector compiles counted loops with no safepoint.** One stop took 592 ms. The nodes now ask for safepoints.
-- **Memory is a race.** A formatter that doubled a 1 MB literal filled a 256 MiB heap before a second look 5 ms later. An overdue
-  turn is now looked at every 0.5 ms. Calls that allocate at once or at the speed of a copy keep their forecasts, and so does
-  `indexOf`, which the JVM runs as code of its own. Programs may no longer implement a collection or a text, whose size the JDK
-  would believe.
+- **Memory is a race.** A formatter that doubled a 1 MB literal filled a 256 MiB heap before a second look 5 ms later. An
+  overdue turn is now looked at every 0.5 ms, which won with G1 and still lost with the serial collector. So calls that allocate
+  at once or at the speed of a copy have forecasts, and so does `indexOf`, which the JVM runs as code of its own. Programs may
+  no longer implement a collection or a text, whose size the JDK would believe.
 
 `Sweep`, among the runtime's tests, now calls every allowed JDK method for which it has operands, with 30 ms and a 256 MiB heap.
 That is 4,932 methods; it lacks an operand for 1,793. Its first run of about 24,000 calls found that formatter, and
-`copyOfRange` with a length that overflows. Two more seeds, 42,000 calls, found nothing, and the slowest call took 149 ms. A sweep of single calls is evidence, not proof.
+`copyOfRange` with a length that overflows. Two more seeds, 42,000 calls with G1, found nothing, and the slowest call took 149
+ms. A sweep of single calls is evidence, not proof.
 
 ## A runaway turn deposed its leader
 
-The limit was 1 s, and followers elect a new leader after 0.9 s of silence. So the failure was never saved, and the next leader ran
-the turn again. No simulated test could see this, since computing is free there. On three real nodes, two such calls caused ten
-elections among the groups, and took 3.5 and 4.9 s, command line included.
+The limit was 1 s, and followers elect a new leader after 0.9 s of silence. So the failure was never saved, and the next leader
+ran the turn again. No simulated test could see this, since computing is free there. On three real nodes, two such calls caused
+ten elections among the groups, and took 3.5 and 4.9 s, command line included.
 
 With 500 ms, eight runaway calls caused none. A cold turn can spend much of that loading classes and locales, so the watchdog
 does not count the looks that find it doing so. A limit on wall time would have been surer, but would abort innocent turns on a
@@ -88,6 +89,6 @@ middle column also has the older encoding of values, which matters only to the f
 | Formatting 250 lines | 31 (31) | 117 (128) | 38 (39) |
 | 250 matches of a regular expression | 22 (27) | 55 (57) | 28 (30) |
 
-The old meter asked the JVM what the thread had allocated after most JDK calls. That is now put off until about a mebibyte can have been,
-judged by the length of what calls return. A method with no call or loop is not metered. What is left in recursion is finding the
-thread's meter; passing it as an argument would change every signature, and was not tried.
+The old meter asked the JVM what the thread had allocated after most JDK calls. That is now put off until about a mebibyte can
+have been, judged by the length of what calls return. A method with no call or loop is not metered. What is left in recursion is
+finding the thread's meter; passing it as an argument would change every signature, and was not tried.

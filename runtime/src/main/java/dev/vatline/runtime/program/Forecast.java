@@ -92,6 +92,11 @@ public final class Forecast {
         }
     }
 
+    /** A formatter that is built from two of the last doubles each time, and so does its description. */
+    public static void compose(@Nullable Object formatter) {
+        reserveText(String.valueOf(formatter).length());
+    }
+
     public static void bit(int index) {
         Meter.current().reserve((double) index / Byte.SIZE, Byte.BYTES);
     }

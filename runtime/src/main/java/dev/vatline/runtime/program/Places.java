@@ -30,8 +30,10 @@ final class Places {
         sites().forEach(site -> {
             if (site.element() instanceof FieldInstruction access) {
                 lineage(access.owner().asInternalName())
-                        .map(type -> type.thisClass().asInternalName() + "." + access.name().stringValue())
-                        .forEach(field -> accesses.computeIfAbsent(field, _ -> new ArrayList<>()).add(site));
+                        .map(type -> type.thisClass().asInternalName() + "."
+                                + access.name().stringValue())
+                        .forEach(field -> accesses.computeIfAbsent(field, _ -> new ArrayList<>())
+                                .add(site));
             }
         });
     }

@@ -56,6 +56,7 @@ record Precaution(String forecast, List<Integer> operands) {
                     "String.lastIndexOf",
                     "StringBuilder.indexOf",
                     "StringBuilder.lastIndexOf" -> types.get(1).isPrimitive() ? List.of() : one("search", 0, 1);
+            case "DateTimeFormatterBuilder.append", "DateTimeFormatterBuilder.appendOptional" -> one("compose", 1);
             case "Matcher.appendReplacement" -> one("expand", 0, 2);
             case "BitSet.<init>", "BitSet.set", "BitSet.flip" ->
                 each(

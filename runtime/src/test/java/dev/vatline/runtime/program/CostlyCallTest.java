@@ -112,7 +112,7 @@ class CostlyCallTest {
             processor   | try { endless().compare(1, 1); } catch (Throwable ignored) {}
             processor   | "".matches("(|)".repeat(60) + "(?!)");
             processor   | var big = numbers(0); while (!big.contains(-1)) {}
-            undone      | var f = java.time.format.DateTimeFormatter.ofPattern("u"); for (int i = 0; i < 60; i++) f = new java.time.format.DateTimeFormatterBuilder().append(f).append(f).toFormatter(); f.format(Year.of(1));
+            allocated   | var f = new java.time.format.DateTimeFormatterBuilder().appendLiteral(big()).toFormatter(); for (int i = 0; i < 60; i++) f = new java.time.format.DateTimeFormatterBuilder().append(f).append(f).toFormatter();
             undone      | Collector<Object, ?, ?> c = Collectors.counting(); for (int i = 0; i < 60; i++) c = Collectors.teeing(c, c, (a, b) -> a); Stream.of(1).collect(c);
             undone      | Stream<String> all = Stream.of(); for (int i = 0; i < 500; i++) all = Stream.concat(all, Collections.nCopies(1_000_000, "").stream()); all.toArray();
             undone      | var f = new java.text.DecimalFormat(); f.setMinimumFractionDigits(2_000_000_000); f.format(BigDecimal.ONE);
