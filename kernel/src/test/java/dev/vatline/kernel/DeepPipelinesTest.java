@@ -52,6 +52,14 @@ class DeepPipelinesTest {
     }
 
     @Test
+    void callsThatHaveWaitedLongerThanAHaltStillLeaveInConvoys() {
+        long shallow = bytesOfRing(256, false);
+        long deep = bytesOfRing(1536, false);
+
+        assertThat(deep).as("for six times the depth").isLessThan(7 * shallow);
+    }
+
+    @Test
     void aPipelineWithinOneKernelHasOnePlaceACall() {
         script.settle();
         assertThat(client.await(send(bob, 500, _ -> bob, false))).isEqualTo(new Outcome.Reference(bob));

@@ -41,9 +41,17 @@ final class Convoys {
         return isInConvoy ? Math.min(place.convoy + call.steps().length(), mostMessages + 1) : ledToward(target);
     }
 
+    /** Notes that a place's call has left in a convoy. It may have waited long for that, so the place's age starts anew. */
+    void note(Place place, int convoy) {
+        if (convoy != NONE) {
+            place.convoy = convoy;
+            place.sinceMillis = store.timeMillis();
+        }
+    }
+
     /**
      * A halt only puts off forwarding. A call that waits for its own result is found as it is forwarded, so the calls
-     * that have halted go on after this long, and take no further halt from places that are as old.
+     * that have halted go on after this long, and take no further halt from convoys that are as old.
      */
     long haltMillis() {
         return mostMessages * HOP_MILLIS;

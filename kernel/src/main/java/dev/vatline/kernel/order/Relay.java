@@ -103,7 +103,7 @@ public final class Relay {
                 awaitValue(place, watcher);
                 places.halt(wanted.place(), place, next, convoys.haltMillis());
             } else if (onward.place() != wanted.place()) {
-                place.convoy = convoy;
+                convoys.note(place, convoy);
                 places.resolve(wanted.place(), next, false);
             }
         }
