@@ -104,6 +104,16 @@ class DeepPipelinesTest {
         assertThat(ran).containsExactly(0, 1);
     }
 
+    /** The call's own watcher comes back to the halted place, where the caller's waits. */
+    @Test
+    void aHaltedResultThatResolvesToItselfTellsItsCaller() {
+        Act.MakePromise own = client.makePromise();
+        long last = send(bob, 66, hop -> hop == 65 ? own.promise() : ring(hop), false);
+        client.resolve(own, last);
+
+        assertThat(errorOf(client.await(last))).isEqualTo("Cycle");
+    }
+
     private long bytesOfRing(int depth, boolean isFolded) {
         script.settle();
         ran.clear();

@@ -16,7 +16,7 @@ public sealed interface Fact {
      * A place.
      *
      * @param cause its resolver, the target of the call whose result it is, the vat whose connection must have room, or
-     *     {@link Names#NONE} if it waits for the last of many tail calls or pipelined calls
+     *     {@link Names#NONE} if it waits for the last of many tail calls
      * @param forwarder the object or promise that it has been resolved to, or {@link Names#NONE}
      * @param roster the name under which its watchers after the first are kept
      * @param references what it has been resolved to, or what its value mentions

@@ -53,14 +53,15 @@ public final class OrderFacts {
     }
 
     private static Fact.Home home(long promise, Place place) {
-        Handle next = place.forwarder;
+        // What a halted place waits for is found in the same way as if it forwarded.
+        Handle next = place.halt == null ? place.forwarder : Handle.of(place.halt.onward());
         Watcher first = place.watchers.first();
         long[] references =
                 next != null ? new long[] {next.name} : place.value != null ? place.value.references() : Via.NONE;
         return new Fact.Home(
                 promise,
                 place.isHidden,
-                place.isResolved(),
+                next != null || place.value != null,
                 place.sinceMillis,
                 place.cause,
                 next == null ? Names.NONE : next.name,

@@ -119,17 +119,14 @@ public final class Relay {
         }
         int tailCalls = wanted.tailCalls() + (isTailCall ? 1 : 0);
         if (tailCalls > PINNED_TAIL_CALLS) {
-            return Reply.to(watcherFor(wanted.place()).past(true));
+            return Reply.to(
+                    Watcher.of(store.kernel(), wanted.place(), wanted.place()).past(true));
         }
-        return new Reply(
-                store.fresh(Names.Kind.PROMISE),
-                true,
-                tailCalls,
-                convoys.halts(convoy, wanted) ? watcherFor(wanted.place()) : watcher);
-    }
-
-    private Watcher watcherFor(long place) {
-        return Watcher.of(store.kernel(), place, place);
+        // When a halt ends, the caller's watcher takes the same way as the place's, so their tickets must differ.
+        Watcher travelling = convoys.halts(convoy, wanted)
+                ? Watcher.of(store.kernel(), wanted.place(), store.fresh(Names.Kind.RECORD))
+                : watcher;
+        return new Reply(store.fresh(Names.Kind.PROMISE), true, tailCalls, travelling);
     }
 
     /** The place's own watcher has gone on with the call, so the caller's stays. */

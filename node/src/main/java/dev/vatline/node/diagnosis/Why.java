@@ -199,7 +199,7 @@ public final class Why {
                     kernel,
                     name,
                     ageMillis,
-                    subject + " waits for the last of many tail calls or pipelined calls",
+                    subject + " waits for the last of many tail calls",
                     () -> decider(kernel, name));
             return;
         }

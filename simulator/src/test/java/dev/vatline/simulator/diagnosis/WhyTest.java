@@ -91,6 +91,19 @@ class WhyTest {
     }
 
     @Test
+    void theEndOfAPipelineThatHasHalted() {
+        Office office = new Office();
+        Desk desk = office.client.lookup("carol", Desk.class).dam();
+        for (int call = 0; call < 66; call++) {
+            desk = desk.self();
+        }
+        assertThat(kinds(office.why(desk.ping())))
+                .as("the calls before it, on both sides of the halt")
+                .filteredOn(kind -> kind == QUEUED)
+                .hasSizeGreaterThan(10);
+    }
+
+    @Test
     void theLastOfManyTailCalls() {
         Office office = new Office();
         Promise<Long> result = office.bob.bounce(office.ann, 300, office.carol.dam());
