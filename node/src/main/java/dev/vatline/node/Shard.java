@@ -9,6 +9,8 @@ import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Copies;
+import dev.vatline.node.peer.Crowding;
+import dev.vatline.node.peer.Funnels;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
@@ -49,6 +51,8 @@ final class Shard implements Channels.Events {
 
     private final Node node;
     private final Self self;
+    private final Crowding crowding;
+    private final Funnels funnels;
     private final Copies copies;
     private final AtomicLong handedBytes = new AtomicLong();
     private int complaints;
@@ -59,8 +63,10 @@ final class Shard implements Channels.Events {
         self = node.self;
         loop = node.machine.loops().get(number);
         channels = new Channels(loop, number, self, node.machine.dialer(), this);
-        routes = new Routes(loop, self, channels, this::routeChanged);
-        copies = new Copies(loop, self, channels, node.tuning.secondCopies());
+        crowding = new Crowding(loop, self, channels, node.tuning.crowd());
+        funnels = new Funnels(loop, self, channels, crowding);
+        routes = new Routes(loop, self, channels, funnels, this::routeChanged);
+        copies = new Copies(loop, self, channels, funnels, node.tuning.secondCopies());
         hosts = new Hosts(node, this, seeds);
         meters = new Meters(loop);
         tracer = new Tracer(loop, Long.reverse(node.machine.seed()) + number);
@@ -99,6 +105,10 @@ final class Shard implements Channels.Events {
             case PeerMessage.ForNode _ -> node.shards.getFirst().hand(this, sender, message);
             case PeerMessage.Leader leader -> routes.told(sender.node(), leader);
             case PeerMessage.Lossy _ -> copies.lossSeen();
+            case PeerMessage.Relayed relayed -> funnels.received(sender, relayed, this::received);
+            case PeerMessage.Funnel offer -> funnels.offered(sender.node(), offer);
+            case PeerMessage.Enlist request -> crowding.asked(sender, request);
+            case PeerMessage.Enlisted _ -> crowding.agreed(sender.node());
             case PeerMessage.OfLine _ -> {}
         }
     }
@@ -218,6 +228,9 @@ final class Shard implements Channels.Events {
         if (link.from() == link.group()) {
             throw new MalformedException("a packet from a kernel to itself");
         }
+        if (!link.isCopy()) {
+            funnels.heard(sender);
+        }
         if (link.from() < self.map().kernels().size() && driver.hasRoom() && copies.take(sender, link)) {
             routes.heard(link.from(), sender.node(), link.term());
             host.capture.meet(link.stamp(), driver);
@@ -244,6 +257,7 @@ final class Shard implements Channels.Events {
         }
         loop.schedule(TICK_NANOS, this::tick);
         complaints = 0;
+        crowding.tick();
         hosts.all().forEach(Host::tick);
         List.copyOf(clients).forEach(ClientPort::tick);
         warm();

@@ -1,6 +1,7 @@
 package dev.vatline.node;
 
 import dev.vatline.kernel.Settings;
+import dev.vatline.node.peer.Crowding;
 
 /**
  * What an operator can tune in a node.
@@ -10,6 +11,7 @@ import dev.vatline.kernel.Settings;
  * @param warmNodes a cluster of at most this many nodes opens its connections before they are needed
  * @param secondCopies whether packets between regions may go twice, to hide a lost one
  * @param maxClients how many clients may be connected to this node at once
+ * @param crowd when a node has its neighbours gather its packets. Only tests change it.
  */
 public record Tuning(
         Settings kernel,
@@ -17,17 +19,32 @@ public record Tuning(
         long deadAfterMillis,
         int warmNodes,
         boolean secondCopies,
-        int maxClients) {
+        int maxClients,
+        Crowding.Threshold crowd) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
 
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
 
+    public Tuning(
+            Settings kernel,
+            long checkInMillis,
+            long deadAfterMillis,
+            int warmNodes,
+            boolean secondCopies,
+            int maxClients) {
+        this(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, Crowding.Threshold.DEFAULT);
+    }
+
+    public Tuning with(Crowding.Threshold threshold) {
+        return new Tuning(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, threshold);
+    }
+
     public Tuning with(Settings settings) {
-        return new Tuning(settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients);
+        return new Tuning(settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd);
     }
 
     public Tuning withDeadAfterMillis(long millis) {
-        return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients);
+        return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients, crowd);
     }
 
     /** With the limits on memory that fit this heap. */
@@ -38,6 +55,7 @@ public record Tuning(
                 deadAfterMillis,
                 warmNodes,
                 secondCopies,
-                (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT));
+                (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT),
+                crowd);
     }
 }

@@ -15,8 +15,8 @@ interface Board extends Remote {
     int MOST_GENERATORS = 1000;
 
     /** What one generator brings. Its histograms are {@linkplain dev.vatline.bench.load.Latencies#encode encoded}. */
-    record Report(Ledger ledger, double callsPerSecond, long held, List<byte[]> histograms) {
-        static final Report NOTHING = new Report(Ledger.EMPTY, 0, 0, List.of());
+    record Report(Ledger ledger, double callsPerSecond, long held, List<byte[]> histograms, List<Costs.Figure> costs) {
+        static final Report NOTHING = new Report(Ledger.EMPTY, 0, 0, List.of(), List.of());
     }
 
     /**

@@ -1,6 +1,5 @@
 package dev.vatline.bench.chain;
 
-import dev.vatline.bench.load.Figures;
 import dev.vatline.cluster.Inspector;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
@@ -13,6 +12,9 @@ import java.util.function.ToLongFunction;
 
 /** What the nodes spend while a run is measured, by their own reports. One that misses a reading is left out. */
 final class Costs {
+    /** With {@code isPerCall}, the value is for one node and one second, and has yet to be divided by the calls. */
+    record Figure(String key, double value, boolean isPerCall) {}
+
     private record Readings(NodeReport first, NodeReport last) {
         long millis() {
             return last.vitals().uptimeMillis() - first.vitals().uptimeMillis();
@@ -31,7 +33,11 @@ final class Costs {
         readings.add(CompletableFuture.supplyAsync(inspector::health, Thread::startVirtualThread));
     }
 
-    void addTo(Figures figures, int nodeCount, double callsPerSecond) {
+    /** Nothing, unless this generator made readings. */
+    List<Figure> figures(int nodeCount) {
+        if (readings.isEmpty()) {
+            return List.of();
+        }
         List<Readings> nodes = new ArrayList<>();
         for (int node = 0; node < nodeCount; node++) {
             NodeReport first = readings.getFirst().join().node(node);
@@ -40,25 +46,29 @@ final class Costs {
                 nodes.add(new Readings(first, last));
             }
         }
-        double calls = callsPerSecond / nodeCount;
         DoubleSummaryStatistics cpuNanos =
                 perSecond(nodes, node -> node.vitals().usage().cpuNanos());
-        figures.put("cores_per_node", cpuNanos.getAverage() / 1e9)
-                .put("busiest_node_cores", cpuNanos.getMax() / 1e9)
-                .put("largest_rss_bytes", (double) nodes.stream()
-                        .mapToLong(node -> node.last.vitals().usage().residentBytes())
-                        .max()
-                        .orElse(0))
-                .put(
+        long residentBytes = nodes.stream()
+                .mapToLong(node -> node.last.vitals().usage().residentBytes())
+                .max()
+                .orElse(0);
+        return List.of(
+                new Figure("cores_per_node", cpuNanos.getAverage() / 1e9, false),
+                new Figure("busiest_node_cores", cpuNanos.getMax() / 1e9, false),
+                new Figure("largest_rss_bytes", (double) residentBytes, false),
+                new Figure(
                         "paused_ms_per_s",
-                        mean(nodes, node -> node.vitals().usage().pauseMillis()))
-                .put("commits_per_call", mean(nodes, node -> sum(node, ReplicaReport::commits)) / calls)
-                .put("syncs_per_call", mean(nodes, node -> sum(node, ReplicaReport::syncs)) / calls)
-                .put("packets_per_call", mean(nodes, NodeReport::packetsSent) / calls)
-                .put("sent_bytes_per_call", mean(nodes, node -> node.vitals().bytesSent()) / calls)
-                .put(
+                        mean(nodes, node -> node.vitals().usage().pauseMillis()),
+                        false),
+                new Figure("commits_per_call", mean(nodes, node -> sum(node, ReplicaReport::commits)), true),
+                new Figure("syncs_per_call", mean(nodes, node -> sum(node, ReplicaReport::syncs)), true),
+                new Figure("packets_per_call", mean(nodes, NodeReport::packetsSent), true),
+                new Figure(
+                        "sent_bytes_per_call", mean(nodes, node -> node.vitals().bytesSent()), true),
+                new Figure(
                         "allocated_bytes_per_call",
-                        mean(nodes, node -> node.vitals().usage().allocatedBytes()) / calls);
+                        mean(nodes, node -> node.vitals().usage().allocatedBytes()),
+                        true));
     }
 
     private static double mean(List<Readings> nodes, ToLongFunction<NodeReport> counter) {

@@ -54,11 +54,7 @@ final class Generator {
     /** @param operator how to ask the nodes what they have spent */
     Figures run(ClientOptions operator) {
         try (Inspector inspector = new Inspector(operator)) {
-            Costs costs = new Costs(inspector);
-            Figures figures = measure(costs);
-            double timedCalls = settings.chainsPerSecond() * share.generators() * (Plan.HOPS + 1);
-            costs.addTo(figures, layout.nodes, figures.get("vat_calls_per_s") + timedCalls);
-            return figures;
+            return measure(new Costs(inspector));
         }
     }
 
@@ -74,11 +70,11 @@ final class Generator {
         stopwatch.run(settings.warmUp(), false);
 
         progress.accept("measuring for " + settings.length().toSeconds() + " s");
-        costs.read();
+        readOnce(costs);
         var first = sample();
         stopwatch.run(settings.length(), true);
         var last = sample();
-        costs.read();
+        readOnce(costs);
         Ledger own = stopwatch.finish();
 
         progress.accept("draining and checking");
@@ -89,7 +85,8 @@ final class Generator {
                         ledger,
                         last.join().callsPerSecondSince(first.join()),
                         last.join().ledger.held(),
-                        List.of(stopwatch.chains.encode(), stopwatch.laterCalls.encode())));
+                        List.of(stopwatch.chains.encode(), stopwatch.laterCalls.encode()),
+                        costs.figures(layout.nodes)));
         return merge(reports);
     }
 
@@ -99,6 +96,12 @@ final class Generator {
         meet("cleaned");
         if (share.generator() == 0) {
             client.await(client.end(boardName), Results.PATIENCE);
+        }
+    }
+
+    private void readOnce(Costs costs) {
+        if (share.generator() == 0) {
+            costs.read();
         }
     }
 
@@ -193,6 +196,12 @@ final class Generator {
                     .orElseThrow();
             figures.put("machines_on_path", Math.min(Plan.HOPS, fewest));
         }
+        double timedCalls = settings.chainsPerSecond() * share.generators() * (Plan.HOPS + 1);
+        double callsPerNode = (figures.get("vat_calls_per_s") + timedCalls) / layout.nodes;
+        reports.stream()
+                .flatMap(report -> report.costs().stream())
+                .forEach(
+                        cost -> figures.put(cost.key(), cost.isPerCall() ? cost.value() / callsPerNode : cost.value()));
         figures.check(chains.count() > 0, "no chain was timed");
         figures.checkEqual(0, total.wrong(), "failed or wrong answers");
         figures.checkEqual(0, total.open() + total.held(), "calls with no answer");

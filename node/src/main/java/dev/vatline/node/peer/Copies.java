@@ -41,6 +41,7 @@ public final class Copies {
     private final Loop loop;
     private final Self self;
     private final Channels channels;
+    private final Funnels funnels;
     private final boolean isEnabled;
     private final Map<Integer, Flow> outgoing = new HashMap<>();
     private final Map<Integer, Flow> incoming = new HashMap<>();
@@ -50,10 +51,11 @@ public final class Copies {
     private long second;
     private int copiesThisSecond;
 
-    public Copies(Loop loop, Self self, Channels channels, boolean isEnabled) {
+    public Copies(Loop loop, Self self, Channels channels, Funnels funnels, boolean isEnabled) {
         this.loop = loop;
         this.self = self;
         this.channels = channels;
+        this.funnels = funnels;
         this.isEnabled = isEnabled;
     }
 
@@ -73,7 +75,7 @@ public final class Copies {
         if (copiesThisSecond <= MAX_COPIES_PER_SECOND) {
             LinkPacket copy = new LinkPacket(
                     sent.group(), sent.from(), sent.term(), sent.serial(), true, sent.stamp(), sent.packet());
-            channels.send(node, Lane.COPIES, copy, true);
+            funnels.send(node, Lane.COPIES, copy, true);
         }
     }
 

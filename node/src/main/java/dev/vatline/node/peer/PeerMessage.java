@@ -61,6 +61,23 @@ public sealed interface PeerMessage {
     /** One copy of a packet came much later than the other: this path is losing packets. */
     record Lossy() implements PeerMessage {}
 
+    /** Asks a neighbour to be a funnel for the sender, which gets this many packets. */
+    record Enlist(int packetsPerSecond) implements PeerMessage {}
+
+    /** Agrees to {@link Enlist}, for the next second. */
+    record Enlisted() implements PeerMessage {}
+
+    /** Asks that links' packets for the sender go through this node for a while. */
+    record Funnel(int node) implements PeerMessage {}
+
+    /**
+     * A message between two nodes, on its way to or from the funnel between them.
+     *
+     * @param isInward whether it is going toward the crowded node, and so should wait for company
+     * @param lane on which it leaves the funnel, if it is going outward
+     */
+    record Relayed(int from, int to, boolean isInward, Lane lane, byte[] message) implements PeerMessage {}
+
     /** Tells the leading keeper that the sender is alive. */
     record CheckIn() implements ForNode {}
 
@@ -102,6 +119,13 @@ public sealed interface PeerMessage {
                 out.tag(5).number(leader.group).number(leader.node + 1L).number(leader.term);
             case Resigned(int group, long term) -> out.tag(14).number(group).number(term);
             case Lossy _ -> out.tag(6);
+            case Enlist(int packetsPerSecond) -> out.tag(20).number(packetsPerSecond);
+            case Enlisted _ -> out.tag(21);
+            case Funnel(int node) -> out.tag(22).number(node);
+            case Relayed relayed -> {
+                out.tag(Tags.RELAYED).number(relayed.from).number(relayed.to).flag(relayed.isInward);
+                out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
+            }
             case CheckIn _ -> out.tag(7);
             case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
             case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
@@ -126,7 +150,8 @@ public sealed interface PeerMessage {
 
     /** Whether a packet, from a node or a client, is one that may also be duplicated or overtaken. */
     static boolean isDatagram(byte[] packet) {
-        return packet.length > 0 && (packet[0] == Tags.LINK_PACKET || packet[0] == Tags.REPLICATION);
+        return packet.length > 0
+                && (packet[0] == Tags.LINK_PACKET || packet[0] == Tags.REPLICATION || packet[0] == Tags.RELAYED);
     }
 
     private static PeerMessage read(Decoder in) {
@@ -158,6 +183,11 @@ public sealed interface PeerMessage {
             case 11 -> new Ask(in.number(), in.bytes());
             case 12 -> new Answer(in.number(), in.bytes());
             case 13 -> new Counted(in.number(), in.number());
+            case 20 -> new Enlist(in.count());
+            case 21 -> new Enlisted();
+            case 22 -> new Funnel(in.count());
+            case Tags.RELAYED ->
+                new Relayed(in.count(), in.count(), in.flag(), in.flag() ? Lane.COPIES : Lane.LINKS, in.bytes());
             default -> throw Decoder.unknown("message between nodes", tag);
         };
     }
@@ -166,6 +196,7 @@ public sealed interface PeerMessage {
     final class Tags {
         private static final int LINK_PACKET = 64;
         private static final int REPLICATION = 65;
+        private static final int RELAYED = 66;
 
         private Tags() {}
     }

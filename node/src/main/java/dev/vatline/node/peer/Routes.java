@@ -52,16 +52,18 @@ public final class Routes {
     private final Loop loop;
     private final Self self;
     private final Channels channels;
+    private final Funnels funnels;
     private final IntConsumer changed;
     private final Map<Integer, Route> routes = new HashMap<>();
     private final Set<Route> waiting = new LinkedHashSet<>();
     private boolean isSweepScheduled;
 
     /** Calls {@code changed} with a group when what was sent to it should go again. */
-    public Routes(Loop loop, Self self, Channels channels, IntConsumer changed) {
+    public Routes(Loop loop, Self self, Channels channels, Funnels funnels, IntConsumer changed) {
         this.loop = loop;
         this.self = self;
         this.channels = channels;
+        this.funnels = funnels;
         this.changed = changed;
     }
 
@@ -76,7 +78,7 @@ public final class Routes {
         if (isAwaited && !route.isWaiting) {
             startWaiting(route);
         }
-        if (!channels.send(route.node, Lane.LINKS, message, isAwaited) && route.isWaiting) {
+        if (!funnels.send(route.node, Lane.LINKS, message, isAwaited) && route.isWaiting) {
             suspect(route);
         }
     }
@@ -203,6 +205,7 @@ public final class Routes {
 
     private void ask(Route route) {
         long silentMillis = silentMillis(route);
+        route.mayHaveLostPackets |= funnels.bypass(route.node);
         Seat seat = self.charter().seat(route.group);
         List<Integer> asked;
         if (silentMillis < ASK_ALL_AFTER_MILLIS) {

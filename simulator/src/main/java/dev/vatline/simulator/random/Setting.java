@@ -4,6 +4,7 @@ import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
+import dev.vatline.node.peer.Crowding;
 import dev.vatline.oracle.program.Temperament;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
@@ -105,9 +106,8 @@ public record Setting(
         } else if (dice.nextInt(3) > 0) {
             plan.logTuning(LogTuning.TINY);
         }
-        if (chores.contains(Chore.REBUILD)) {
-            plan.tuning(HASTY);
-        }
+        Tuning tuning = chores.contains(Chore.REBUILD) ? HASTY : Tuning.DEFAULT;
+        plan.tuning(!isTimed && seed % 3 == 1 ? tuning.with(Crowding.Threshold.TINY) : tuning);
         Settings usual = Settings.DEFAULT;
         return plan.settings(new Settings(
                         dice.nextBoolean() ? 2 : usual.cachedRows(),

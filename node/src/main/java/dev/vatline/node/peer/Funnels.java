@@ -1,0 +1,126 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.peer.PeerMessage.LinkPacket;
+import dev.vatline.node.peer.PeerMessage.Relayed;
+import dev.vatline.platform.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/**
+ * Takes links' packets to and from a {@linkplain Crowding crowded} node by way of its neighbours. Each of hundreds of
+ * senders has too little for it to batch, and it would spend all its time on packets. A funnel gathers them for a moment,
+ * passes them on in one write, and scatters the answers.
+ *
+ * <p>A funnel stores and commits nothing. It is only a part of the network, which links expect to lose and reorder
+ * packets. Either end goes direct again when the other falls silent or does so first.
+ */
+public final class Funnels {
+    /** How long an offer holds. The crowded node renews it. */
+    static final long OFFER_MILLIS = 6_000;
+
+    private static final long GATHER_NANOS = 1_500_000;
+
+    private record Offer(int funnel, long untilMillis) {}
+
+    /** The first sender of a message that came through a funnel. Answers go back the same way. */
+    private record Beyond(int node, int here, Sender funnel) implements Sender {
+        @Override
+        public void reply(PeerMessage message) {
+            funnel.reply(new Relayed(here, node, false, Lane.LINKS, message.encode()));
+        }
+
+        @Override
+        public void reject(String reason) {
+            funnel.reject(reason);
+        }
+    }
+
+    private final Loop loop;
+    private final Self self;
+    private final Channels channels;
+    private final Crowding crowding;
+    private final Map<Integer, Offer> offers = new HashMap<>();
+
+    /** For each node whose last packet came through a funnel, which one. */
+    private final Map<Integer, Integer> cameBy = new HashMap<>();
+
+    private final List<Relayed> gathered = new ArrayList<>();
+
+    public Funnels(Loop loop, Self self, Channels channels, Crowding crowding) {
+        this.loop = loop;
+        this.self = self;
+        this.channels = channels;
+        this.crowding = crowding;
+    }
+
+    /** As {@link Channels#send}, but a link's packet goes through a funnel if there is one. */
+    boolean send(int node, Lane lane, PeerMessage message, boolean isAwaited) {
+        if (message instanceof LinkPacket) {
+            Offer offer = offers.get(node);
+            boolean isInward = offer != null && loop.steadyMillis() < offer.untilMillis;
+            Integer funnel = isInward ? Integer.valueOf(offer.funnel) : cameBy.get(node);
+            if (funnel != null && (isInward || crowding.isFunnel(funnel)) && channels.warm(funnel, lane)) {
+                Relayed relayed = new Relayed(self.id(), node, isInward, lane, message.encode());
+                return channels.send(funnel, lane, relayed, isAwaited);
+            }
+        }
+        return channels.send(node, lane, message, isAwaited);
+    }
+
+    /** Goes direct to a node from now on. Returns whether it did not before. */
+    boolean bypass(int node) {
+        boolean wasOffered = offers.remove(node) != null;
+        return cameBy.remove(node) != null || wasOffered;
+    }
+
+    public void offered(int node, PeerMessage.Funnel offer) {
+        offers.put(node, new Offer(offer.node(), loop.steadyMillis() + OFFER_MILLIS));
+    }
+
+    /** Notes the way by which a packet for one of this loop's kernels came. */
+    public void heard(Sender sender) {
+        if (sender instanceof Beyond beyond) {
+            cameBy.put(beyond.node, beyond.funnel.node());
+        } else if (cameBy.containsKey(sender.node())) {
+            bypass(sender.node());
+        }
+        crowding.count(sender);
+    }
+
+    /** Passes a message on, or opens it for {@code arrivals} if it is for this node. */
+    public void received(Sender sender, Relayed relayed, BiConsumer<Sender, PeerMessage> arrivals) {
+        if (relayed.to() == self.id()) {
+            open(sender, relayed, arrivals);
+        } else if (!relayed.isInward()) {
+            channels.send(relayed.to(), relayed.lane(), relayed, false);
+        } else {
+            if (gathered.isEmpty()) {
+                loop.schedule(GATHER_NANOS, this::passOn);
+            }
+            gathered.add(relayed);
+        }
+    }
+
+    private void open(Sender funnel, Relayed relayed, BiConsumer<Sender, PeerMessage> arrivals) {
+        PeerMessage message;
+        try {
+            message = PeerMessage.decode(relayed.message());
+        } catch (MalformedException e) {
+            funnel.reject(String.valueOf(e.getMessage()));
+            return;
+        }
+        if (!(message instanceof Relayed) && relayed.from() < self.map().nodes().size()) {
+            arrivals.accept(new Beyond(relayed.from(), self.id(), funnel), message);
+        }
+    }
+
+    private void passOn() {
+        gathered.forEach(relayed -> channels.send(relayed.to(), Lane.LINKS, relayed, false));
+        gathered.clear();
+    }
+}

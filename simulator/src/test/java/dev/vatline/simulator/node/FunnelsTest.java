@@ -1,0 +1,115 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.Tuning;
+import dev.vatline.node.peer.Crowding;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Seventeen kernels call kernel 0, which east-0 leads. */
+class FunnelsTest {
+    private static final String HOT = "east-0";
+
+    private final World world = World.plan()
+            .nodesPerRegion(6)
+            .tuning(Tuning.DEFAULT.with(new Crowding.Threshold(300, 10)))
+            .start();
+    private final Set<String> talkers = new TreeSet<>();
+    private final List<Throwable> failures = new ArrayList<>();
+    private Duration gap = Duration.ofMillis(25);
+    private long open;
+    private long worstNanos;
+    private boolean isStopped;
+
+    @BeforeEach
+    void crowd() {
+        world.network().tap((from, to, packet) -> {
+            if (PeerMessage.isDatagram(packet) && !(PeerMessage.decode(packet) instanceof PeerMessage.Replication)) {
+                if (to.name().equals(HOT) || from.name().equals(HOT)) {
+                    talkers.add(to.name().equals(HOT) ? from.name() : to.name());
+                }
+            }
+        });
+        List<Runnable> streams = new ArrayList<>();
+        for (int kernel : world.kernelIds().subList(1, 18)) {
+            String region = world.leaderOf(kernel).host().region();
+            Client client = world.clientProcess("load-" + kernel, region, options -> options.onKernel(kernel))
+                    .client();
+            Traffic.Tally tally = client.await(Traffic.create(client, "tally-" + kernel, 0));
+            streams.add(() -> send(client, tally, 1));
+        }
+        streams.forEach(Runnable::run);
+        world.run(Duration.ofSeconds(5));
+    }
+
+    @AfterEach
+    void everyCallRanOnceAndInOrder() {
+        isStopped = true;
+        world.runUntil(() -> open == 0);
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void aCrowdedNodeTalksOnlyToTwoNeighboursUntilTheCrowdThins() {
+        assertThat(watch(Duration.ofSeconds(10))).isLessThan(Duration.ofMillis(100));
+        assertThat(talkers).hasSize(2).allMatch(name -> name.startsWith("east"));
+
+        gap = Duration.ofMillis(500);
+        world.run(Duration.ofSeconds(8));
+        watch(Duration.ofSeconds(1));
+        assertThat(talkers).hasSize(17);
+    }
+
+    @Test
+    void aFunnelThatIsDestroyedIsReplaced() {
+        watch(Duration.ofSeconds(1));
+        String funnel = talkers.iterator().next();
+        world.node(funnel).destroy();
+
+        assertThat(watch(Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(2));
+        assertThat(watch(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(100));
+        assertThat(talkers).hasSize(2).doesNotContain(funnel);
+    }
+
+    @Test
+    void theCrowdFollowsItsKernelToAnotherNode() {
+        world.node(HOT).destroy();
+
+        assertThat(watch(Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(2));
+        assertThat(watch(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(100));
+    }
+
+    /** Notes who exchanges links' packets with the crowded node, and returns the time of the slowest call. */
+    private Duration watch(Duration time) {
+        talkers.clear();
+        worstNanos = 0;
+        world.run(time);
+        return Duration.ofNanos(worstNanos);
+    }
+
+    private void send(Client client, Traffic.Tally tally, long number) {
+        if (isStopped) {
+            return;
+        }
+        open++;
+        long startNanos = world.nowNanos();
+        var _ = client.future(tally.count(number)).whenComplete((count, failure) -> {
+            open--;
+            worstNanos = Math.max(worstNanos, world.nowNanos() - startNanos);
+            if (failure != null || count != number) {
+                failures.add(new AssertionError("call " + number + " got " + count, failure));
+            }
+        });
+        world.after(gap, () -> send(client, tally, number + 1));
+    }
+}
