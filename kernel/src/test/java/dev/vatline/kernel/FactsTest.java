@@ -199,6 +199,16 @@ class FactsTest {
     }
 
     @Test
+    void aResultAlsoBreaksWhileAClientHasItsCall() {
+        long result = client.call(client.export(), value("m"));
+        script.settle();
+        Fact.Resting call = one(0, Range.all(Space.OPEN_CALLS), Fact.Resting.class);
+
+        assertThat(breaks(call.space(), call.owner(), call.index(), result)).isTrue();
+        assertThat(client.await(result)).isEqualTo(Errors.brokenByOperator("stuck"));
+    }
+
+    @Test
     void aRecountNoticesARowThatIsMissing() {
         script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0), play.argument(1)))));
         client.tell(ann, "keep", bob, client.makePromise().promise());

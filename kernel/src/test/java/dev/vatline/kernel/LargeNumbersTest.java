@@ -12,6 +12,7 @@ import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Limits;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.kernel.turn.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -206,7 +207,10 @@ class LargeNumbersTest {
 
     @Test
     void aCallThatRanAndWhoseResultIsTooLargeDoesNotSayThatItDidNotRun() {
-        script.on("large", play -> play.returns(new Outcome.Data(padded("", 11 << 20))));
+        // Each has a reference, which would be left over at the end if a refusal did not release it.
+        script.on(
+                "large",
+                play -> play.returns(new Outcome.Data(new Value(new byte[11 << 20], new long[] {play.makeObject()}))));
         script.on(
                 "gather",
                 play -> play.act(new Act.Save(

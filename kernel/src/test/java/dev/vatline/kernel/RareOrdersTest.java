@@ -4,14 +4,17 @@ import static dev.vatline.kernel.rig.Wording.errorOf;
 import static dev.vatline.kernel.rig.Wording.numbered;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.session.Event;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +109,96 @@ class RareOrdersTest {
         IntStream.range(0, 4).forEach(i -> client.tell(i % 2 == 0 ? made.promise() : cy, calls.get(i)));
         script.settle();
         assertThat(script.seen).isEqualTo(calls);
+    }
+
+    @Test
+    void aClientHearsOfItsOwnPromiseBeforeACallThatCameThroughIt() {
+        long own = client.export();
+        Act.MakePromise made =
+                new Act.MakePromise(client.line.fresh(Names.Kind.PROMISE), client.line.fresh(Names.Kind.RESOLVER));
+        client.send(
+                made,
+                new Act.Keep(made.promise()),
+                new Act.Resolve(made.resolver(), new Outcome.Reference(own)),
+                new Act.Send(made.promise(), value("m"), Names.NONE));
+        script.settle();
+
+        assertThat(client.events(Event.class).reversed().subList(0, 2))
+                .hasExactlyElementsOfTypes(Event.Deliver.class, Event.Told.class);
+    }
+
+    @Test
+    void aClientIsToldWhetherAResultCameThroughPromisesThatOthersMayHold() {
+        script.on("same", play -> play.returns(play.argument(0)));
+        Act.MakePromise made = client.makePromise();
+        long direct = client.call(bob, value("same", cy));
+        long indirect = client.call(bob, value("same", made.promise()));
+        long data = client.call(bob, value("m"));
+        script.settle();
+        client.resolve(made, cy);
+        script.settle();
+
+        assertThat(client.events(Event.Told.class))
+                .extracting(Event.Told::promise, Event.Told::isThroughOthers)
+                .contains(
+                        tuple(direct, false), tuple(data, false), tuple(made.promise(), false), tuple(indirect, true));
+    }
+
+    @Test
+    void aResultThatIsRacedOrAskedAboutCanStillBeCalled() {
+        script.on("self", play -> play.returns(play.self()));
+        script.on("use", play -> play.tell(play.argument(0), "m " + play.number()));
+        script.on("start", play -> {
+            long[] results = LongStream.range(0, 4)
+                    .map(_ -> play.call(play.argument(0), value("self")))
+                    .toArray();
+            long[] either = {results[0], play.self()};
+            play.act(new Act.Await(
+                    play.delivery.fresh(Names.Kind.RECORD),
+                    play.self(),
+                    value("use 0", results[0]),
+                    either,
+                    1,
+                    Act.Await.NEVER));
+            play.act(new Act.Await(
+                    play.delivery.fresh(Names.Kind.RECORD),
+                    play.self(),
+                    value("use 1", results[1]),
+                    new long[] {results[1]},
+                    1,
+                    0));
+            play.act(new Act.AwaitRoom(results[2], play.delivery.fresh(Names.Kind.PROMISE)));
+            long fear = play.delivery.fresh(Names.Kind.RECORD);
+            play.act(new Act.AwaitCut(fear, play.self(), value("never"), results[3]));
+            play.act(new Act.Cancel(fear));
+        });
+        client.tell(bob, "start", cy);
+        script.settle();
+
+        assertThat(script.seen).containsExactlyInAnyOrder("m 0", "m 1");
+    }
+
+    @Test
+    void aVatThatEndsWithAnswersAndDeadObjectsInItsInboxLeavesNothing() {
+        script.on("new", play -> play.returns(play.makeObject()));
+        script.on("flood", play -> {
+            numbered("m", 200).forEach(text -> play.tell(play.self(), text));
+            play.await(play.call(play.argument(0), value("new")), value("never"));
+            play.tell(play.argument(0), "forget", play.makeObject());
+            play.tell(Names.host(1), "kill", play.self());
+        });
+        script.on("kill", play -> play.tell(play.self(), "countdown 8", play.argument(0)));
+        script.on("countdown", play -> {
+            if (play.number() == 0) {
+                play.act(new Act.EndVat(play.argument(0)));
+            } else {
+                play.tell(play.self(), "countdown " + (play.number() - 1), play.argument(0));
+            }
+        });
+        client.tell(bob, "flood", script.vat("ann", 1));
+        script.settle();
+
+        assertThat(script.seen).contains("forget").doesNotContain("never", "m 199");
     }
 
     @Test

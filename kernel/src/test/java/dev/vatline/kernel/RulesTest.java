@@ -94,6 +94,9 @@ class RulesTest {
         Value large = padded("", Limits.VALUE_BYTES);
         script.on("turn", play -> IntStream.range(0, 4).forEach(_ -> play.act(new Act.Save(play.self(), large))));
         assertThat(errorOf(client.ask(ann, "turn"))).isEqualTo("TooLarge");
+        Act longKey = new Act.Put(ann, new byte[Limits.KEY_BYTES], null);
+        script.on("keys", play -> IntStream.range(0, 13_000).forEach(_ -> play.act(longKey)));
+        assertThat(errorOf(client.ask(ann, "keys"))).isEqualTo("TooLarge");
     }
 
     @Test
@@ -141,11 +144,35 @@ class RulesTest {
     }
 
     @Test
+    void aHostsVatsKeepToTheLimitsAndEndOnlyThroughAReference() {
+        long[] unlisted = new long[1];
+        script.on("make", play -> {
+            unlisted[0] = play.makeObject();
+            play.act(new Act.Save(play.self(), value("", unlisted[0])));
+        });
+        script.on("guess", play -> play.act(new Act.EndVat(unlisted[0])));
+        script.on(
+                "large",
+                play -> play.act(new Act.MakeVat(
+                        play.delivery.fresh(Names.Kind.OBJECT), "x", "", new byte[Limits.VALUE_BYTES + 1])));
+        client.ask(ann, "make");
+
+        assertThat(errorOf(client.ask(Names.host(1), "guess"))).isEqualTo("IllegalAct");
+        assertThat(errorOf(client.ask(Names.host(1), "large"))).isEqualTo("TooLarge");
+    }
+
+    @Test
     void anIdempotentRequestMustMakeItsResultAndKeepNothingElse() {
         long result = client.line.fresh(Names.Kind.PROMISE);
         assertThat(client.refusal(new FromClient.Once("key", result), new Act.Send(ann, MESSAGE, result)))
                 .isNotNull();
         assertThat(client.refusal(new FromClient.Once("key", ann), new Act.Keep(ann)))
+                .isNotNull();
+        long earlier = client.makePromise().promise();
+        assertThat(client.refusal(
+                        new FromClient.Once("key", earlier),
+                        new Act.Send(ann, MESSAGE, Names.NONE),
+                        new Act.Keep(earlier)))
                 .isNotNull();
         long next = client.line.fresh(Names.Kind.PROMISE);
         FromClient.Once tooLong = new FromClient.Once("k".repeat(Limits.KEY_BYTES + 1), next);

@@ -103,6 +103,24 @@ class SpliceTest {
         assertThat(script.seen).isEqualTo(numbered("m", 2));
     }
 
+    @Test
+    void aHolderThatHasLetGoStillFollowsItsDirectCallsWhenAnOldCopyComes() {
+        long dee = script.vat("dee", 2);
+        script.settle();
+        script.rig.network.freeze(2, 1, 2000);
+        script.rig.network.freeze(2, 0, 4000);
+        client.tell(dee, "relay 1", ann, promise);
+        script.rig.clock.runFor(2 * HOP);
+        client.resolve(made, cy);
+        client.await(promise);
+        script.rig.network.freeze(1, 2, 6000);
+        client.tell(ann, "call 0", promise);
+        script.rig.clock.runFor(7000);
+        script.settle();
+
+        assertThat(script.seen).isEqualTo(numbered("m", 2));
+    }
+
     private void tell(long target, String text, long... references) {
         client.tell(target, text, references);
         script.settle();

@@ -47,6 +47,14 @@ class DecoderTest {
     }
 
     @Test
+    void bytesCanContinueTheStartOfOthers() {
+        Decoder in = new Decoder(new Encoder().bytes(new byte[] {7, 8}).tag(9).finish());
+
+        assertThat(in.bytesAfter(new byte[] {1, 2, 3, 4}, 3)).containsExactly(1, 2, 3, 7, 8);
+        assertThat(in.tag()).isEqualTo(9);
+    }
+
+    @Test
     void eachBoundAdmitsItsLastValueAndNoMore() {
         assertBound(1, Decoder::flag);
         assertBound(4, in -> in.below(5));

@@ -1,0 +1,39 @@
+package dev.vatline.kernel.vat;
+
+import static dev.vatline.kernel.rig.Wording.padded;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.turn.Value;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecentRowsTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 64, 4096})
+    void hasTheLatestValueOfARowOrNothingAndKeepsSmallRowsWhileThereIsRoom(int capacity) {
+        SplittableRandom dice = new SplittableRandom(capacity);
+        RecentRows recent = new RecentRows(capacity);
+        Map<Integer, Value> small = new HashMap<>();
+        for (int step = 0; step < 5000; step++) {
+            int row = dice.nextInt(100);
+            byte[] key = ("key " + row).repeat(1 + row % 20).getBytes(StandardCharsets.UTF_8);
+            Value found = recent.get(key);
+            if (found != null || capacity > 1000) {
+                assertThat(found).isEqualTo(small.get(row));
+            }
+            int kind = dice.nextInt(4);
+            Value value = kind == 0 ? null : padded("step " + step, kind == 1 ? 300 : 20);
+            Encoder out = new Encoder();
+            Optional.ofNullable(value).ifPresent(it -> it.write(out));
+            recent.put(key, value == null ? null : out.finish());
+            small.put(row, kind < 2 ? null : value);
+            assertThat(recent.get(key)).isEqualTo(small.get(row));
+        }
+    }
+}
