@@ -58,7 +58,8 @@ function API. What went wrong:
 `Sweep`, among the runtime's tests, now calls every allowed JDK method for which it has operands, with 30 ms and a 256 MiB heap.
 That is 4,932 methods; it lacks an operand for 1,793. Its first run of about 24,000 calls found that formatter, and
 `copyOfRange` with a length that overflows. Two more seeds, 42,000 calls with G1, found nothing, and the slowest call took 149
-ms. A sweep of single calls is evidence, not proof.
+ms. With the formatter forecast, neither did 18,500 calls with the serial collector. A sweep of single calls is evidence, not
+proof.
 
 ## A runaway turn deposed its leader
 
