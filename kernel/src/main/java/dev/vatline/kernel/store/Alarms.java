@@ -17,7 +17,9 @@ public final class Alarms {
         /** The id is a place that can go on draining. */
         PLACE,
         /** The vat has waited for a crowded link, and joins the agenda again. */
-        VAT
+        VAT,
+        /** The detail is a client's cut that need no longer be remembered. */
+        PARTING
     }
 
     /** One alarm. No two alarms have the same id and deadline. */

@@ -80,7 +80,9 @@ public enum Space {
     /** (object, index): a call that waits for a paced object. */
     PACED_CALLS(34),
     /** (object, index): a continuation that waits for a paced object. */
-    PACED_CONTINUATIONS(35);
+    PACED_CONTINUATIONS(35),
+    /** (hash of a session's name and incarnation, 0): why its client was cut. */
+    PARTINGS(36);
 
     /** One more than the highest code. */
     static final int CODES = values().length;

@@ -12,11 +12,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The kernel's end of its clients' connections. */
 public final class Clients {
     /** A client that leaves has heard all that it was waiting for, so it need not be given every result. */
     private static final int FAREWELL_BYTES = 64 << 10;
+
+    private static final String TAKEN_OVER = "another process has taken the session over";
 
     private final Sessions sessions;
     private final Events events;
@@ -108,7 +111,9 @@ public final class Clients {
         if (cut == null) {
             attachment.receipts.add(request.sequence(), requests.run(session, attachment.principal, request));
         } else {
-            leave(attachment, cut.type() + ": " + cut.message(), Long.MAX_VALUE);
+            String reason = cut.type() + ": " + cut.message();
+            sessions.partings.remember(session, reason);
+            leave(attachment, reason, Long.MAX_VALUE);
         }
     }
 
@@ -128,7 +133,7 @@ public final class Clients {
         Session session = sessions.find(attachment.principal, attach);
         boolean returns = session != null && session.hasIncarnation && session.incarnation == attach.incarnation();
         if (attach.resume() && !returns) {
-            end(attachment, session == null ? "the session has expired" : "another process has taken the session over");
+            turnAway(attachment, attach, session);
             return;
         }
         session = session == null ? sessions.add(attachment.principal, attach) : session;
@@ -144,7 +149,7 @@ public final class Clients {
         if (earlier != null && returns) {
             dismiss(earlier, new ToClient.Displaced());
         } else if (earlier != null) {
-            end(earlier, "another process has taken the session over");
+            end(earlier, TAKEN_OVER);
         }
         if (returns) {
             events.acknowledge(session, attach.eventsSeen());
@@ -157,11 +162,20 @@ public final class Clients {
         events.noteNews(session.id);
     }
 
+    private void turnAway(Attachment attachment, FromClient.Attach attach, @Nullable Session session) {
+        Partings.Parting parting = sessions.partings.find(Sessions.nameKey(attachment.principal, attach), attach.incarnation());
+        if (parting != null) {
+            dismiss(attachment, new ToClient.Saved(parting.savedRequest()), new ToClient.Ended(parting.reason()));
+        } else {
+            end(attachment, session == null ? "the session has expired" : TAKEN_OVER);
+        }
+    }
+
     private void end(Attachment attachment, String reason) {
         dismiss(attachment, new ToClient.Ended(reason));
     }
 
-    private void dismiss(Attachment attachment, ToClient farewell) {
+    private void dismiss(Attachment attachment, ToClient... farewell) {
         farewells.add(new Output.ForClient(attachment.connection, ToClient.encode(List.of(farewell))));
         detach(attachment);
     }

@@ -78,6 +78,7 @@ public final class Scheduler {
         switch (alarm.kind()) {
             case NOTICE -> vats.notice(alarm.vat(), alarm.id());
             case SESSION -> sessions.expire(alarm.vat());
+            case PARTING -> sessions.partings.forget(alarm.detail());
             case PLACE -> protocol.forwarding.drain(alarm.id());
             case VAT -> {
                 Vat vat = vats.edit(alarm.vat());

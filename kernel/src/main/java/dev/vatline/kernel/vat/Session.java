@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.store.Span;
@@ -55,6 +56,11 @@ final class Session {
         this.id = id;
         this.nameKey = nameKey;
         this.isLasting = isLasting;
+    }
+
+    /** How long it outlives its connection. */
+    long lifetimeMillis(Settings settings) {
+        return isLasting ? settings.lastingSessionMillis() : settings.sessionMillis();
     }
 
     boolean isLeased(long serial) {

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
 final class Sessions {
 
+    final Partings partings;
+
     private final Store store;
     private final Settings settings;
     private final Vats vats;
@@ -52,6 +54,7 @@ final class Sessions {
         this.openCalls = openCalls;
         this.rows = rows;
 
+        partings = new Partings(store, settings, alarms);
         sessions = store.table(Space.SESSIONS, Session::write, Session::read);
     }
 
@@ -228,11 +231,11 @@ final class Sessions {
         alarms.cancel(session.alarmMillis, session.id);
         session.wasConnected = isConnected;
         session.alarmMillis =
-                store.timeMillis() + (session.isLasting ? settings.lastingSessionMillis() : settings.sessionMillis());
+                store.timeMillis() + session.lifetimeMillis(settings);
         alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id, 0));
     }
 
-    private static byte[] nameKey(Principal principal, FromClient.Attach attach) {
+    static byte[] nameKey(Principal principal, FromClient.Attach attach) {
         return new Encoder()
                 .tag(Space.SESSION_NAMES.code())
                 .text(principal.name())

@@ -12,11 +12,17 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client floods a promise that another client holds back. */
 class PacingTest {
@@ -57,6 +63,29 @@ class PacingTest {
         Desk held = heldBack();
         List<Promise<Integer>> results = new ArrayList<>();
         upTo(6000).forEach(number -> results.add(held.note(number)));
+        assertToldOfCut(client, results);
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "lasting")
+    void aClientThatMissesItsCutIsToldWhenItReturns(String session) {
+        heldBack();
+        SimulatedClient deaf = world.clientProcess("deaf", "east", options -> options.named(session));
+        Desk held =
+                deaf.client().await(deaf.client().lookup("front", Desk.class)).next();
+        deaf.client().awaitSaved();
+        Cut silence = world.network()
+                .block(world.nodes().stream().map(SimulatedNode::host).toList(), List.of(deaf.host()));
+        List<Promise<Integer>> results = upTo(6000).stream().map(held::note).toList();
+        world.run(Duration.ofSeconds(30));
+        world.leaderOf(deaf.client().kernel()).crash();
+        silence.mend();
+
+        assertToldOfCut(deaf.client(), results);
+    }
+
+    private void assertToldOfCut(Client client, List<Promise<Integer>> results) {
         assertThat(world.await(client.ended()).type()).isEqualTo("ConnectionCut");
         List<Failure.Certainty> fates = results.stream()
                 .map(result -> result.failure().orElseThrow().certainty())

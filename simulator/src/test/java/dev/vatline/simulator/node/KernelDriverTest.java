@@ -113,7 +113,8 @@ class KernelDriverTest {
             doors.forEach(door -> door.carry(new byte[1 << 20]));
         }
 
-        assertThat(slow.runUntil(() -> !slow.node("east-0").drivers().getFirst().hasRoom(), Duration.ofSeconds(1)))
+        assertThat(slow.runUntil(
+                        () -> !slow.node("east-0").drivers().getFirst().hasRoomForBulk(), Duration.ofSeconds(1)))
                 .isTrue();
         senders.forEach(Client::awaitSaved);
         assertThat(senders.getFirst().await(doors.getFirst().unlock())).isEqualTo(84);
