@@ -1,11 +1,16 @@
 package dev.vatline.kernel;
 
-/** What a kernel cannot see for itself: the time that its work takes, and how fast its clients read. */
+/** What a kernel cannot see for itself: the time that its work takes, and how fast its disk and its clients are. */
 public interface Pressure {
     Pressure NONE = new Pressure() {};
 
     /** Whether the present {@link Kernel#work} has gone on for long enough. */
     default boolean isLate() {
+        return false;
+    }
+
+    /** Whether the disk is falling behind, so that before long everything would have to wait for it. */
+    default boolean isStrained() {
         return false;
     }
 

@@ -20,6 +20,9 @@ public interface Leadership {
     /** Whether so much is waiting to commit that the kernel should not run further ahead. */
     boolean isBacklogged();
 
+    /** Whether it is on the way to being backlogged, so that those who write much should wait and the rest need not. */
+    boolean isStrained();
+
     /**
      * As {@link #commit}, but it asks a majority even if nothing was written. So when {@code then} runs, no later leader
      * had been elected at the time of this call.

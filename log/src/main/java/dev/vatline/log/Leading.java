@@ -102,6 +102,11 @@ final class Leading implements Leadership, Rows {
     }
 
     @Override
+    public boolean isStrained() {
+        return waitingBytes >= backlogBytes / 4 || store.isFilling();
+    }
+
+    @Override
     public byte @Nullable [] get(byte[] key) {
         requireLeading();
         try {

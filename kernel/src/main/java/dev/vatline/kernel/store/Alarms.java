@@ -16,7 +16,7 @@ public final class Alarms {
         CONNECTION,
         /** The id is a place that can go on draining. */
         PLACE,
-        /** The vat has waited for a crowded link, and joins the agenda again. */
+        /** The vat has waited for a link or the disk, and joins the agenda again. */
         VAT,
         /** The detail is a client's cut that need no longer be remembered. */
         PARTING

@@ -10,12 +10,15 @@ final class Habits {
     private static final long BURST_MEMORY_MILLIS = 60_000;
 
     /** One light slice says little: a new vat's first is its constructor. */
-    private static final int TRUSTED_SLICES = 4;
+    private static final int TRUSTED_SLICES = 5;
 
-    /** Since when it has been kept waiting for a link, or zero. */
+    /** Since when it has been kept waiting for a link or the disk, or zero. */
     long waitingSinceMillis;
 
-    private int lightSlices;
+
+    /** In a row, and zero only after a heavy one. */
+    private int lightSlices = 1;
+
     private boolean wasLeftIdle;
     private int burstKernel = NO_KERNEL;
     private long burstMillis;
@@ -23,6 +26,10 @@ final class Habits {
     void ran(boolean isHeavy, boolean isIdle) {
         lightSlices = isHeavy ? 0 : Math.min(lightSlices + 1, TRUSTED_SLICES);
         wasLeftIdle = isIdle;
+    }
+
+    boolean wasHeavy() {
+        return lightSlices == 0;
     }
 
     /** Whether its last few slices each changed and sent little. */

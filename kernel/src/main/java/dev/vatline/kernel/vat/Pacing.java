@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Call;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * own until its debt is paid, and the rest of its vat goes on.
  */
 final class Pacing {
-    private static final long MOST_DEFERRAL_MILLIS = 2_000;
+    private static final long MOST_LINK_WAIT_MILLIS = 2_000;
+    private static final long MOST_DISK_WAIT_MILLIS = 100;
 
     /** An object that is in debt, or has work left from when it was. It always has one alarm or one notice to come. */
     static final class Pace {
@@ -79,11 +81,11 @@ final class Pacing {
     }
 
     /**
-     * Makes a vat wait if it is likely to start a burst on a crowded link, and returns whether it did. Debts come only
-     * after a turn, so many vats that start at once would each put one turn ahead of everyone else's frames. And answers
-     * make no debts, so a vat that gives large ones is slowed only here.
+     * Makes a vat wait if it is likely to start a burst on a crowded link or a strained disk, and returns whether it did.
+     * Debts come only after a turn, so many vats that start at once would each put one turn ahead of everyone else's
+     * frames. And answers and rows make no debts, so a vat that is lavish with those is slowed only here.
      */
-    boolean defers(Vat vat) {
+    boolean defers(Vat vat, Pressure pressure) {
         Habits habits = vat.habits;
         long nowMillis = store.timeMillis();
         int kernel = habits.burstKernel(nowMillis);
@@ -91,7 +93,9 @@ final class Pacing {
                 ? !habits.isLight() && !vat.isSession && protocol.links.isAnyJammed()
                 : protocol.links.isCrowded(kernel) && !protocol.connections.isLarge(vat.id, kernel);
         habits.waitingSinceMillis = habits.waitingSinceMillis == 0 ? nowMillis : habits.waitingSinceMillis;
-        if (mayBurst && nowMillis - habits.waitingSinceMillis < MOST_DEFERRAL_MILLIS) {
+        long waitedMillis = nowMillis - habits.waitingSinceMillis;
+        if ((mayBurst && waitedMillis < MOST_LINK_WAIT_MILLIS)
+                || (habits.wasHeavy() && waitedMillis < MOST_DISK_WAIT_MILLIS && pressure.isStrained())) {
             alarms.set(
                     nowMillis + Links.CROWDED_MILLIS,
                     new Alarms.Alarm(Alarms.Kind.VAT, vat.id, store.fresh(Names.Kind.RECORD), 0));

@@ -52,7 +52,7 @@ public final class Scheduler {
     /** Does up to {@code budget} steps of an agenda's task, and returns how many they count as. */
     public int run(long id, int budget, Pressure pressure) {
         Vat vat = vats.edit(id);
-        if (pacing.defers(vat)) {
+        if (pacing.defers(vat, pressure)) {
             return 1;
         }
         long effortLimit = store.effort() + SLICE_EFFORT;

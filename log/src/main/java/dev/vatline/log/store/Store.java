@@ -144,6 +144,11 @@ public final class Store {
         return frozen != null && isLayerPast(1);
     }
 
+    /** Whether writing is half way to having to wait. */
+    public boolean isFilling() {
+        return frozen != null && isLayerPast(0.5);
+    }
+
     /** Ends the layer being written, which must hold exactly the batches up to {@code position}. */
     public void freeze(Position position, Members members) {
         tails.settle();

@@ -1,5 +1,6 @@
 package dev.vatline.node.drive;
 
+import dev.vatline.log.Leadership;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.platform.Loop;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A driver's measure of its step's time, and of the bytes on their way to its clients. */
+/** A driver's measure of its step's time, of its log's strain, and of the bytes on their way to its clients. */
 final class Gauges implements Pressure {
     /** Turns that are slow end a step sooner, or a chain of them would keep everyone else's packets unread. */
     private static final long STEP_NANOS = 2_000_000;
@@ -17,6 +18,7 @@ final class Gauges implements Pressure {
     private static final int LARGE_BACKLOG_BYTES = 16 << 10;
 
     private final Loop loop;
+    private final Leadership leadership;
     private final Map<Long, KernelDriver.Client> clients;
 
     /** A client that has been disconnected stays here until its backlog is gone. */
@@ -25,8 +27,9 @@ final class Gauges implements Pressure {
     private long stepStartNanos;
     private long committingBytes;
 
-    Gauges(Loop loop, Map<Long, KernelDriver.Client> clients) {
+    Gauges(Loop loop, Leadership leadership, Map<Long, KernelDriver.Client> clients) {
         this.loop = loop;
+this.leadership = leadership;
         this.clients = clients;
     }
 
@@ -54,6 +57,11 @@ final class Gauges implements Pressure {
     @Override
     public boolean isLate() {
         return loop.steadyNanos() - stepStartNanos > STEP_NANOS;
+    }
+
+    @Override
+    public boolean isStrained() {
+        return leadership.isStrained();
     }
 
     @Override

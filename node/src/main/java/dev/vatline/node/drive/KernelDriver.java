@@ -103,7 +103,7 @@ public final class KernelDriver {
         this.loop = loop;
         this.outlet = outlet;
         this.recorder = recorder;
-        gauges = new Gauges(loop, clients);
+        gauges = new Gauges(loop, leadership, clients);
         kernel.observe(recorder);
         kernel.heed(gauges);
         queueStep();
