@@ -21,6 +21,9 @@ public record Caps(
         long heapBytes) {
     public static final Caps DEFAULT = new Caps(64L << 20, 1L << 30, 16L << 30, 64 << 10, 1_000_000);
 
+    /** What a node needs for itself, and for buffers whose size is fixed. */
+    private static final long NODE_BYTES = 48 << 20;
+
     public Caps {
         if (softBytes < 1
                 || hardBytes < softBytes
@@ -37,16 +40,15 @@ public record Caps(
         this(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, Long.MAX_VALUE);
     }
 
-    public Caps forHeap(long shareBytes) {
+    /** For one of the kernels that a node leads. */
+    public Caps forHeap(long nodeHeapBytes, int kernels) {
+        long shareBytes = Math.max(nodeHeapBytes - NODE_BYTES, nodeHeapBytes / 4) / kernels;
         return new Caps(softBytes, hardBytes, linkBytes, slowestBytesPerSecond, clientReferences, shareBytes);
     }
 
-    /**
-     * The largest value. A turn can make three, and until they have left there are about six copies of each. It is a 32nd of
-     * the share, with room for the collectors that report a little less than the heap that they were given.
-     */
+    /** The largest value. A turn can make three, and until they have left there are up to seven copies of each. */
     public int valueBytes() {
-        return (int) Math.min(Limits.VALUE_BYTES, Long.highestOneBit(heapBytes / 30));
+        return (int) Math.min(Limits.VALUE_BYTES, Long.highestOneBit(heapBytes / 27));
     }
 
     public int turnBytes() {
@@ -65,6 +67,6 @@ public record Caps(
 
     /** A table's cache takes up to about 300 bytes a row, and about ten tables can be full at once. */
     public long mostCachedRows() {
-        return heapBytes / 15_000;
+        return heapBytes / 14_000;
     }
 }

@@ -50,7 +50,7 @@ public record Tuning(
     /** With the limits on memory that fit this heap. */
     Tuning forHeap(long heapBytes, int kernels) {
         return new Tuning(
-                kernel.with(kernel.caps().forHeap(heapBytes / kernels)),
+                kernel.with(kernel.caps().forHeap(heapBytes, kernels)),
                 checkInMillis,
                 deadAfterMillis,
                 warmNodes,

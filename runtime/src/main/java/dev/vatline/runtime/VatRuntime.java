@@ -1,5 +1,6 @@
 package dev.vatline.runtime;
 
+import dev.vatline.runtime.program.Lifeguard;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
@@ -35,7 +36,7 @@ public final class VatRuntime {
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(int kernel, Settings settings) {
-        return new Backstop(runaways.around(new KernelPrograms(
-                kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()))));
+        return new Backstop(Lifeguard.around(runaways.around(new KernelPrograms(
+                kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis())))));
     }
 }

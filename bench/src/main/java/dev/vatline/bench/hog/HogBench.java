@@ -56,7 +56,7 @@ public final class HogBench {
                 .heapMebibytes(settings.heapMebibytes)
                 .conditions(Conditions.NONE.withDelayMillis(settings.delayMillis))
                 .javaOptions(javaOptions);
-        Caps caps = Caps.DEFAULT.forHeap(((long) settings.heapMebibytes << 20) / settings.kernelsPerNode);
+        Caps caps = Caps.DEFAULT.forHeap((long) settings.heapMebibytes << 20, settings.kernelsPerNode);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             ClientOptions options = cluster.clientOptions("eu").onKernel(0);

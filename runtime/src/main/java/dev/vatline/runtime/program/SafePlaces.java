@@ -51,7 +51,7 @@ final class SafePlaces {
         return isSafe ? List.of(stack).subList(depth, stack.length) : null;
     }
 
-    private static boolean isPlain(String type) {
+    static boolean isPlain(String type) {
         int nested = type.indexOf('$');
         String outer = nested < 0 ? type : type.substring(0, nested);
         return PLAIN_CLASSES.contains(outer)

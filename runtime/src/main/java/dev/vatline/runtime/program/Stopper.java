@@ -47,18 +47,24 @@ final class Stopper extends Thread {
     private static final MethodHandle CALL =
             LINKER.downcallHandle(FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
+    private static boolean isAcquired;
+
     private @Nullable Throwable failure;
 
     private Stopper() {}
 
     /** Throws if this JVM will not lend those powers. A debugger that was attached first keeps them to itself. */
-    static void acquire() throws InterruptedException {
+    static synchronized void acquire() throws InterruptedException {
+        if (isAcquired) {
+            return;
+        }
         Stopper stopper = new Stopper();
         stopper.start();
         stopper.join();
         if (stopper.failure != null) {
             throw new IllegalStateException(stopper.failure.toString(), stopper.failure);
         }
+        isAcquired = true;
     }
 
     /** Holds a thread still while {@code isSafe} looks at it, so the error is thrown at the place that was judged. */

@@ -53,7 +53,7 @@ final class Watchdog {
         }
     }
 
-    private static boolean acquireStopper() {
+    static boolean acquireStopper() {
         try {
             Stopper.acquire();
             // Loading these classes at the first need would give a turn time to fill the heap.
