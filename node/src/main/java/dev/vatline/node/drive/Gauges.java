@@ -1,8 +1,8 @@
 package dev.vatline.node.drive;
 
-import dev.vatline.log.Leadership;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
+import dev.vatline.log.Leadership;
 import dev.vatline.platform.Loop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +29,7 @@ final class Gauges implements Pressure {
 
     Gauges(Loop loop, Leadership leadership, Map<Long, KernelDriver.Client> clients) {
         this.loop = loop;
-this.leadership = leadership;
+        this.leadership = leadership;
         this.clients = clients;
     }
 

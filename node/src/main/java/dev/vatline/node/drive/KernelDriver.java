@@ -158,11 +158,13 @@ public final class KernelDriver {
     public void receiveFromClient(long connection, byte[] packet) {
         unsealedClientBytes += packet.length;
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
-        boolean hasRoom = packet.length > SMALL_PACKET_BYTES ? hasRoomForBulk() : hasRoom();
-        Client client = hasRoom && !kernel.isClientAhead(connection) ? null : clients.get(connection);
-        if (client != null && heldBack.add(connection)) {
-            client.holdBack(true);
-        }
+        tell(_ -> {
+            boolean hasRoom = packet.length > SMALL_PACKET_BYTES ? hasRoomForBulk() : hasRoom();
+            Client client = hasRoom && !kernel.isClientAhead(connection) ? null : clients.get(connection);
+            if (client != null && heldBack.add(connection)) {
+                client.holdBack(true);
+            }
+        });
     }
 
     public void disconnect(long connection) {
