@@ -1,0 +1,32 @@
+# Fitting the heap
+
+Held messages already went to disk, so memory looked bounded. But each bound was for one connection or one turn, and none was for
+their number. `bench overload hog` was written to multiply them: 32 clients with the largest message each, 64 that stop reading, 200 that
+flood, and four vats in each kernel with the largest turn, on heaps from 64 to 512 MiB.
+
+## Limits
+
+| Unbounded | Options | Chosen |
+|---|---|---|
+| 16 MiB values and 48 MiB turns on any heap | Refuse to start under 512 MiB a kernel; or derive them | Derived. A local cluster of sixty nodes needs small heaps. |
+| Large packets being read, one for each connection | Count them once read; or admit them by their announced length | Admitted in turn. Once a packet is read, its memory is already spent. |
+| 8 MiB of results for each client | A window by acknowledgments; or by what its socket has not taken | By the socket. A client may hold acknowledgments back on purpose, and would then have kept others waiting for memory that was free. |
+| 12 MiB in flight on each link | Divide the window among links; or one budget | Two budgets: links that have timed out have their own, or a region that is cut off would use it all. |
+
+The first formula was a 32nd of the heap for a value. With three replicas on 64 MiB, turns of three 2 MiB values still killed a node, so
+32 MiB is now set aside first.
+
+## A turn that fills the heap
+
+[Isolation](isolation.md) had turned down a backstop, since a library might swallow the error and let a replica go on from half-changed
+state. But a replica's state is touched only by its loop's tasks, and whatever those throw halts the process. The one place that catches
+the error is the turn, which changes nothing until it has ended. So the JVM no longer exits by itself.
+
+| Step | Result |
+|---|---|
+| Catch the error in the turn | The turn may be innocent, so it gets a second try, alone and after a collection. If the heap is still three quarters full then, the node is to blame and exits. |
+| That, for a class-path turn that fills the heap gradually | Fine with one loop. With four, another thread got the error first, and the node died. |
+| A thread that looks after each collection, and throws into a turn that has filled a third of the heap | It throws only in the program's own code, which could get an error from any allocation anyway. |
+
+The last is a race, and on a 64 MiB heap, which fills in 30 ms, it was lost. A note on disk that names the running turn would be certain, but each
+replica would die once to write it.
