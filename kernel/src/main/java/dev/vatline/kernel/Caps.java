@@ -22,7 +22,7 @@ public record Caps(
     public static final Caps DEFAULT = new Caps(64L << 20, 1L << 30, 16L << 30, 64 << 10, 1_000_000);
 
     /** What a node needs for itself, and for buffers whose size is fixed. */
-    private static final long NODE_BYTES = 48 << 20;
+    private static final long NODE_BYTES = 32 << 20;
 
     public Caps {
         if (softBytes < 1
@@ -48,7 +48,7 @@ public record Caps(
 
     /** The largest value. A turn can make three, and until they have left there are up to seven copies of each. */
     public int valueBytes() {
-        return (int) Math.min(Limits.VALUE_BYTES, Long.highestOneBit(heapBytes / 27));
+        return (int) Math.min(Limits.VALUE_BYTES, Long.highestOneBit(heapBytes / 26));
     }
 
     public int turnBytes() {

@@ -1,9 +1,9 @@
 package dev.vatline.runtime;
 
-import dev.vatline.runtime.program.Lifeguard;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
+import dev.vatline.runtime.program.Lifeguard;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Runaways;
 import dev.vatline.runtime.vat.Backstop;

@@ -128,7 +128,8 @@ public final class HogBench {
             case TURNS -> vats.turns();
             case CROWD -> clients.crowd();
             case DEAF -> clients.deaf();
-            case POISON -> vats.poison();
+            case HUGE -> vats.poison(Integer.MAX_VALUE / 2);
+            case POISON -> vats.poison(1_000);
         };
     }
 }

@@ -14,5 +14,6 @@ public enum Kind {
     TURNS,
     CROWD,
     DEAF,
+    HUGE,
     POISON
 }

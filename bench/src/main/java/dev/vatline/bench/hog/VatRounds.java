@@ -83,11 +83,10 @@ final class VatRounds {
         return this::end;
     }
 
-    Runnable poison() {
+    Runnable poison(int arrayLength) {
         List<Hog> hogs = sty.hogs(sty.kernels, number -> number);
         return () -> {
-            sty.expectFailure("TurnAborted", () -> sty.await(hogs.getLast().gorge(Integer.MAX_VALUE / 2)));
-            sty.expectFailure("TurnAborted", () -> sty.await(hogs.getLast().gorge(KIB)));
+            sty.expectFailure("TurnAborted", () -> sty.await(hogs.getLast().gorge(arrayLength)));
             sty.figures.checkEqual(1, sty.await(hogs.getLast().compute(1, 1)), "turns after it");
         };
     }

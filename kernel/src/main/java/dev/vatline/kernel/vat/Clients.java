@@ -163,7 +163,8 @@ public final class Clients {
     }
 
     private void turnAway(Attachment attachment, FromClient.Attach attach, @Nullable Session session) {
-        Partings.Parting parting = sessions.partings.find(Sessions.nameKey(attachment.principal, attach), attach.incarnation());
+        Partings.Parting parting =
+                sessions.partings.find(Sessions.nameKey(attachment.principal, attach), attach.incarnation());
         if (parting != null) {
             dismiss(attachment, new ToClient.Saved(parting.savedRequest()), new ToClient.Ended(parting.reason()));
         } else {

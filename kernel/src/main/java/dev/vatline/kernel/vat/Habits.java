@@ -15,7 +15,6 @@ final class Habits {
     /** Since when it has been kept waiting for a link or the disk, or zero. */
     long waitingSinceMillis;
 
-
     /** In a row, and zero only after a heavy one. */
     private int lightSlices = 1;
 

@@ -230,8 +230,7 @@ final class Sessions {
     private void watch(Session session, boolean isConnected) {
         alarms.cancel(session.alarmMillis, session.id);
         session.wasConnected = isConnected;
-        session.alarmMillis =
-                store.timeMillis() + session.lifetimeMillis(settings);
+        session.alarmMillis = store.timeMillis() + session.lifetimeMillis(settings);
         alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id, 0));
     }
 

@@ -9,14 +9,18 @@ import java.lang.ref.WeakReference;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 
 /**
- * Gives the {@link OutOfMemoryError} to a class-path turn that is filling the heap, a little early. Left to the JVM, it
- * would go to whichever thread allocates next, and that would end the node. Such turns have no {@link Meter}, so this
- * looks at them after each collection.
+ * Stops a class-path turn that is filling the heap. Left to the JVM, the error would go to whichever thread allocates
+ * next, and that would end the node. Such turns have no {@link Meter}, so this looks at them after each collection.
  */
 public final class Lifeguard {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long RETRY_NANOS = 100_000;
+    private static final Pattern NODE_CLASS =
+            Pattern.compile("dev\\.vatline\\.(api|kernel|log|runtime)\\.|org\\.rocksdb\\.");
     private static final int TRIES = 20;
     private static final ThreadLocal<Post> POST = ThreadLocal.withInitial(Post::new);
 
@@ -61,6 +65,8 @@ public final class Lifeguard {
         private static void watch() {
             try {
                 if (Watchdog.acquireStopper()) {
+                    // Loading its classes at the first need would give a turn time to fill the heap.
+                    var _ = POSTS.element().isInProgram();
                     ReferenceQueue<Object> collected = new ReferenceQueue<>();
                     while (true) {
                         var sentinel = new WeakReference<>(new Object(), collected);
@@ -78,22 +84,29 @@ public final class Lifeguard {
         private void look() {
             long now = turn.get();
             long allocatedBytes = Meter.THREADS.getThreadAllocatedBytes(thread.threadId());
-            long usedBytes = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+            long usedBytes =
+                    Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
             if (now != seenTurn || now % 2 == 0) {
                 seenTurn = now;
                 seenAllocatedBytes = allocatedBytes;
                 seenUsedBytes = usedBytes;
-            } else if (Math.min(allocatedBytes - seenAllocatedBytes, usedBytes - seenUsedBytes) > HEAP_BYTES / 3
-                    && usedBytes > HEAP_BYTES / 3 * 2) {
-                var error = new OutOfMemoryError("a turn has filled a third of the heap");
-                boolean[] isStopped = {false};
-                for (int tries = 0; tries < TRIES && !isStopped[0]; tries++) {
-                    Stopper.stopIf(thread, () -> isStopped[0] = turn.get() == now && isInProgram(), error);
+            } else if (Math.min(allocatedBytes - seenAllocatedBytes, usedBytes - seenUsedBytes) > HEAP_BYTES / 3) {
+                for (int tries = 0; tries < TRIES && !stop(now); tries++) {
+                    LockSupport.parkNanos(RETRY_NANOS);
                 }
             }
         }
 
-        /** Whether it is in code that could get this error from any allocation, and that the node shares nothing with. */
+        private boolean stop(long guilty) {
+            boolean[] isStopped = {false};
+            Stopper.stopIf(
+                    thread,
+                    () -> isStopped[0] = turn.get() == guilty && isInProgram(),
+                    new Meter.TurnAborted("it filled a third of the heap"));
+            return isStopped[0];
+        }
+
+        /** Whether it is in code that could get an error from any allocation, and that the node shares nothing with. */
         private boolean isInProgram() {
             StackTraceElement[] stack = thread.getStackTrace();
             int depth = 0;
@@ -102,7 +115,7 @@ public final class Lifeguard {
             }
             for (; depth < stack.length && stack[depth].getModuleName() == null; depth++) {
                 String type = stack[depth].getClassName();
-                if (type.matches("dev\\.vatline\\.(api|kernel|log|runtime)\\..*|org\\.rocksdb\\..*")) {
+                if (NODE_CLASS.matcher(type).lookingAt()) {
                     return type.endsWith(".Invokers");
                 }
             }

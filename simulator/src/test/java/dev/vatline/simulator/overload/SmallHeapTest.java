@@ -21,13 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A kernel whose share of the heap lets only one or two large things leave at a time. */
 class SmallHeapTest {
-    private static final Caps CAPS = Caps.DEFAULT.forHeap(64 << 20, 4);
+    private static final Caps CAPS = Caps.DEFAULT.forHeap(64 << 20, 8);
     private static final int LARGE = CAPS.valueBytes() - 1_000;
 
     @Test
     void theUsualHeapLowersNoLimitWhicheverCollectorReportsIt() {
         assertThat(Caps.DEFAULT.forHeap(494 << 20, 1).valueBytes()).isEqualTo(16 << 20);
-        assertThat(Caps.DEFAULT.forHeap(64 << 20, 1).valueBytes()).isEqualTo(512 << 10);
+        assertThat(Caps.DEFAULT.forHeap(64 << 20, 1).valueBytes()).isEqualTo(1 << 20);
     }
 
     @Test
