@@ -36,7 +36,6 @@ public final class ClusterPlan {
     private String settings = "";
     private Conditions conditions = Conditions.NONE;
     private List<Path> programs = List.of();
-    private List<Path> classPath = List.of();
     private List<String> javaOptions = List.of();
 
     private ClusterPlan(int nodes) {
@@ -112,12 +111,6 @@ public final class ClusterPlan {
         return this;
     }
 
-    /** Nodes always get this process's class path. These entries come after it. */
-    public ClusterPlan classPath(List<Path> entries) {
-        classPath = existing(entries);
-        return this;
-    }
-
     /** For each node's JVM. They come after the usual ones, and so override them. */
     public ClusterPlan javaOptions(List<String> options) {
         javaOptions = List.copyOf(options);
@@ -161,10 +154,6 @@ public final class ClusterPlan {
 
     public List<Path> programs() {
         return programs;
-    }
-
-    public List<Path> classPath() {
-        return classPath;
     }
 
     public List<String> javaOptions() {

@@ -59,7 +59,7 @@ final class NodeJvm {
                 .filter(option -> INHERITED_OPTIONS.matcher(option).lookingAt())
                 .forEach(options::add);
         options.addAll(plan.javaOptions());
-        options.addAll(List.of("-cp", classPath(plan)));
+        options.addAll(List.of("-cp", classPath()));
         return options;
     }
 
@@ -74,12 +74,10 @@ final class NodeJvm {
         }
     }
 
-    private static String classPath(ClusterPlan plan) {
-        Stream<Path> own = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+    private static String classPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
                 .filter(entry -> !entry.isEmpty())
-                .map(Path::of);
-        return Stream.concat(own, plan.classPath().stream())
-                .map(entry -> entry.toAbsolutePath().toString())
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
     }
 }
