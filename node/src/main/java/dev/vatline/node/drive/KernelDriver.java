@@ -34,10 +34,7 @@ public final class KernelDriver {
     /** Turns in one step. The loop's other kernels and sockets get their turn between steps. */
     private static final int STEP_BUDGET = 512;
 
-    /** With this many batches committing, the next waits a little, and so gathers more. */
-    private static final int EAGER_COMMITS = 2;
-
-    private static final long GATHER_NANOS = 1_000_000;
+    private static final long BACKLOG_POLL_NANOS = 10_000_000;
 
     /** The wall clock can jump, so no sleep is longer. */
     private static final long MAX_SLEEP_MILLIS = 1_000;
@@ -79,6 +76,7 @@ public final class KernelDriver {
     private final Outlet outlet;
     private final Recorder recorder;
     private final Gauges gauges;
+    private final Gathering gathering = new Gathering();
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final Set<Long> heldBack = new LinkedHashSet<>();
     private final Runnable step = this::step;
@@ -87,8 +85,7 @@ public final class KernelDriver {
     private long lastConnection;
     private long unsealedBytes;
     private long unsealedClientBytes;
-    private long sealedNanos;
-    private int committing;
+
     private boolean isStepQueued;
     private boolean isWaitingForLog;
     private boolean mustConfirm;
@@ -124,7 +121,7 @@ public final class KernelDriver {
 
     /** Whether no step is due and nothing is waiting to commit. */
     public boolean isIdle() {
-        return !isStepQueued && !isWaitingForLog && committing == 0;
+        return !isStepQueued && !isWaitingForLog && !gathering.isCommitting();
     }
 
     /** Whether more input can be taken. A link's packet that is not taken is sent again. */
@@ -270,7 +267,7 @@ public final class KernelDriver {
             isWaitingForLog = leadership.isBacklogged();
             if (isWaitingForLog) {
                 // A commit wakes it too, but a checkpoint that is catching up says nothing.
-                wakeWithin(10 * GATHER_NANOS);
+                wakeWithin(BACKLOG_POLL_NANOS);
             } else {
                 advance();
             }
@@ -284,8 +281,8 @@ public final class KernelDriver {
         gauges.startStep();
         boolean hasMoreWork = kernel.work(STEP_BUDGET);
         if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || !hasRoom()) {
-            long gatherNanos = sealedNanos + GATHER_NANOS - loop.steadyNanos();
-            isWaitingForLog = committing >= EAGER_COMMITS && gatherNanos > 0 && !hasMoreWork && hasRoom();
+            long gatherNanos = gathering.remainingNanos(loop.steadyNanos());
+            isWaitingForLog = gatherNanos > 0 && !hasMoreWork && hasRoom();
             if (isWaitingForLog) {
                 wakeWithin(gatherNanos);
             } else {
@@ -320,8 +317,7 @@ public final class KernelDriver {
         List<Runnable> then = waiting;
         unsealedBytes = 0;
         unsealedClientBytes = 0;
-        sealedNanos = loop.steadyNanos();
-        committing++;
+        gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs.size());
         Runnable record = recorder.seal();
         Runnable committed = () -> {
             record.run();
@@ -349,7 +345,7 @@ public final class KernelDriver {
     }
 
     private void release(List<Output> outputs, List<Runnable> then) {
-        committing--;
+        gathering.committed();
         if (isStopped) {
             return;
         }

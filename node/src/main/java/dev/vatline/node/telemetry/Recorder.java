@@ -84,6 +84,11 @@ public final class Recorder implements Observer {
         }
     }
 
+    /** The turns and requests in the batch so far. */
+    public long unsealedWork() {
+        return (long) batch.turns + batch.requests;
+    }
+
     /** Ends the batch, and returns what must run when it has committed. */
     public Runnable seal() {
         Batch sealed = batch;

@@ -1,0 +1,53 @@
+package dev.vatline.node.drive;
+
+/**
+ * Says how long the next batch should gather input before it is sealed. Each batch costs a sync, and a packet for each
+ * peer, however little it holds. A quiet kernel pays that at once, and a busy one waits in proportion to its last batch.
+ */
+final class Gathering {
+    /** With this many batches committing, even a quiet kernel waits a little. */
+    private static final int EAGER_COMMITS = 2;
+
+    private static final long QUIET_NANOS = 1_000_000;
+
+    /** A kernel is busy after a batch of this many turns and requests. */
+    private static final int BUSY_TURNS = 16;
+
+    private static final long NANOS_PER_TURN = 5_000;
+    private static final long NANOS_PER_PACKET = 100_000;
+    private static final long BUSY_NANOS = 2_000_000;
+
+    /** A busy kernel also waits for its last batch to commit, but no longer than this. */
+    private static final long COMMIT_NANOS = 5_000_000;
+
+    private long sealedNanos;
+    private long busyNanos;
+    private int committing;
+
+    void sealed(long nowNanos, long turns, int packets) {
+        sealedNanos = nowNanos;
+        busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
+        committing++;
+    }
+
+    void committed() {
+        committing--;
+    }
+
+    boolean isCommitting() {
+        return committing > 0;
+    }
+
+    /** Zero or less if the next batch is due. A commit can make it due sooner. */
+    long remainingNanos(long nowNanos) {
+        long waitNanos;
+        if (busyNanos > 0) {
+            waitNanos = isCommitting() ? COMMIT_NANOS : busyNanos;
+        } else if (committing >= EAGER_COMMITS) {
+            waitNanos = QUIET_NANOS;
+        } else {
+            return 0;
+        }
+        return waitNanos - (nowNanos - sealedNanos);
+    }
+}
