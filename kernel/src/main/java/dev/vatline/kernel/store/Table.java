@@ -162,10 +162,15 @@ public final class Table<V> {
     }
 
     void flush(int cachedRows) {
+        // In a loop this short, the processor fetches many slots from memory at once.
+        for (Slot<V> slot : dirty) {
+            if (slot != null) {
+                slot.dirtyIndex = Slot.CLEAN;
+            }
+        }
         for (Slot<V> slot : dirty) {
             if (slot != null) {
                 write(slot);
-                slot.dirtyIndex = Slot.CLEAN;
             }
         }
         dirty.clear();
