@@ -113,7 +113,10 @@ final class Machine implements Kernel {
         for (int steps = 0; steps < budget && !agenda.isEmpty() && !store.isBatchFull(); steps++) {
             Agenda.Task task = agenda.take();
             switch (task.kind()) {
-                case VAT -> steps += hosting.scheduler.run(task.subject(), budget - steps, pressure) - 1;
+                case VAT -> {
+                    hosting.lookahead.beforeSlice(task.subject());
+                    steps += hosting.scheduler.run(task.subject(), budget - steps, pressure) - 1;
+                }
                 case PLACE -> protocol.forwarding.drain(task.subject());
                 case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
                 case LINGERING -> protocol.retirement.review((int) task.subject());

@@ -52,6 +52,10 @@ public final class CLists {
         return entries.peek(holder, name);
     }
 
+    public @Nullable Entry cached(long holder, long name) {
+        return entries.cached(holder, name);
+    }
+
     public @Nullable Entry edit(long holder, long name) {
         return entries.edit(holder, name);
     }

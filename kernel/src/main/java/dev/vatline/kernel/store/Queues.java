@@ -2,6 +2,7 @@ package dev.vatline.kernel.store;
 
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** First-in first-out queues of any length. Each item is a row, so a long queue is on disk and not in memory. */
 public final class Queues<V> {
@@ -18,6 +19,10 @@ public final class Queues<V> {
     /** The item at an index from the span's head up to its tail. */
     public V get(long owner, long index) {
         return Objects.requireNonNull(items.peek(owner, index));
+    }
+
+    public @Nullable V cached(long owner, long index) {
+        return items.cached(owner, index);
     }
 
     /** Replaces the item at an index, if it is still there. */

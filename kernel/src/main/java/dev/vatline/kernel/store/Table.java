@@ -53,6 +53,12 @@ public final class Table<V> {
         return slot == null ? null : slot.value;
     }
 
+    /** As {@link #peek}, but null if the row is not in memory. */
+    public @Nullable V cached(long major, long minor) {
+        Slot<V> slot = cache.get(major, minor);
+        return slot == null ? null : slot.value;
+    }
+
     /** A row to change in place. */
     public @Nullable V edit(long major, long minor) {
         Slot<V> slot = find(major, minor);

@@ -99,6 +99,11 @@ final class Continuations {
         return continuations.peek(vat, id);
     }
 
+    @Nullable
+    Continuation cached(long vat, long id) {
+        return continuations.cached(vat, id);
+    }
+
     /** Removes a saved message, to run it or to cancel it. Its references stay until the end of the step. */
     @Nullable
     Continuation take(long vat, long id) {

@@ -40,6 +40,11 @@ final class Heap {
         return states.peek(vat, object);
     }
 
+    @Nullable
+    Value cachedState(long vat, long object) {
+        return states.cached(vat, object);
+    }
+
     void save(long vat, long object, Value state) {
         store.noteBytes(state.sizeBytes());
         clists.replace(vat, object, states.put(vat, object, state), state);

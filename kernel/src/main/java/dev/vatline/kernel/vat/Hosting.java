@@ -15,6 +15,7 @@ public final class Hosting {
     public final Protocol protocol;
     public final Failures failures;
     public final Scheduler scheduler;
+    public final Lookahead lookahead;
     public final Clients clients;
     public final Examination.Reader facts;
     public final Breaking breaking;
@@ -44,6 +45,7 @@ public final class Hosting {
 
         facts = new VatFacts(store, settings, protocol.links, sessions, failures);
         breaking = new Breaking(vats, pacing, openCalls, protocol);
+        lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
         scheduler = new Scheduler(store, vats, heap, continuations, pacing, turns, sessions, protocol);
     }
 
