@@ -26,7 +26,7 @@ the error is the turn, which changes nothing until it has ended. So the JVM no l
 |---|---|
 | Catch the error in the turn | The turn may be innocent, so it gets a second try, alone and after a collection. If the heap is still three quarters full then, the node is to blame and exits. |
 | That, for a class-path turn that fills the heap gradually | Fine with one loop. With four, another thread got the error first, and the node died. |
-| A thread that looks after each collection, and throws into a turn that has filled a third of the heap | It throws only in the program's own code, which could get an error from any allocation anyway. |
+| A thread that watches, and throws into a turn that has filled a third of the heap | It throws only in the program's own code, which could get an error from any allocation anyway. Waking it by a weak reference after each collection was sometimes too late, so it polls. |
 
 The last is a race, and on a 64 MiB heap, which fills in 30 ms, it was lost. A note on disk that names the running turn would be certain, but each
 replica would die once to write it.

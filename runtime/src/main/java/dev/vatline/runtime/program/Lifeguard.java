@@ -4,8 +4,8 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
-import java.lang.ref.ReferenceQueue;
-import java.lang.ref.WeakReference;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,13 +14,16 @@ import java.util.regex.Pattern;
 
 /**
  * Stops a class-path turn that is filling the heap. Left to the JVM, the error would go to whichever thread allocates
- * next, and that would end the node. Such turns have no {@link Meter}, so this looks at them after each collection.
+ * next, and that would end the node. Such turns have no {@link Meter}, so this thread looks at them often.
  */
 public final class Lifeguard {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
     private static final long RETRY_NANOS = 100_000;
     private static final Pattern NODE_CLASS =
             Pattern.compile("dev\\.vatline\\.(api|kernel|log|runtime)\\.|org\\.rocksdb\\.");
+    private static final long IDLE_LOOK_NANOS = 50_000_000;
+    private static final long BUSY_LOOK_NANOS = 5_000_000;
+    private static final long NOT_READ = -1;
     private static final int TRIES = 20;
     private static final ThreadLocal<Post> POST = ThreadLocal.withInitial(Post::new);
 
@@ -47,7 +50,7 @@ public final class Lifeguard {
 
         private long seenTurn;
         private long seenAllocatedBytes;
-        private long seenUsedBytes;
+        private long seenKeptBytes;
 
         Post() {
             POSTS.add(this);
@@ -63,34 +66,46 @@ public final class Lifeguard {
         }
 
         private static void watch() {
-            try {
-                if (Watchdog.acquireStopper()) {
-                    // Loading its classes at the first need would give a turn time to fill the heap.
-                    var _ = POSTS.element().isInProgram();
-                    ReferenceQueue<Object> collected = new ReferenceQueue<>();
-                    while (true) {
-                        var sentinel = new WeakReference<>(new Object(), collected);
-                        collected.remove();
-                        sentinel.clear();
-                        POSTS.removeIf(post -> !post.thread.isAlive());
-                        POSTS.forEach(Post::look);
-                    }
-                }
-            } catch (InterruptedException stopped) {
-                Thread.currentThread().interrupt();
+            if (!Watchdog.acquireStopper()) {
+                return;
             }
+            // Loading these classes at the first need would give a turn time to fill the heap.
+            var _ = POSTS.element().isInProgram();
+            var _ = keptBytes();
+            while (true) {
+                POSTS.removeIf(post -> !post.thread.isAlive());
+                POSTS.forEach(Post::look);
+                LockSupport.parkNanos(POSTS.stream().anyMatch(Post::isRunning) ? BUSY_LOOK_NANOS : IDLE_LOOK_NANOS);
+            }
+        }
+
+        /** What has outlived a collection. */
+        private static long keptBytes() {
+            return ManagementFactory.getMemoryPoolMXBeans().stream()
+                    .filter(pool ->
+                            pool.getType() == MemoryType.HEAP && !pool.getName().matches(".*(Eden|Young).*"))
+                    .mapToLong(pool -> pool.getUsage().getUsed())
+                    .sum();
+        }
+
+        private boolean isRunning() {
+            return seenTurn % 2 == 1;
         }
 
         private void look() {
             long now = turn.get();
-            long allocatedBytes = Meter.THREADS.getThreadAllocatedBytes(thread.threadId());
-            long usedBytes =
-                    Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-            if (now != seenTurn || now % 2 == 0) {
+            if (now != seenTurn || !isRunning()) {
                 seenTurn = now;
+                seenKeptBytes = NOT_READ;
+                return;
+            }
+            long allocatedBytes = Meter.THREADS.getThreadAllocatedBytes(thread.threadId());
+            if (seenKeptBytes == NOT_READ) {
                 seenAllocatedBytes = allocatedBytes;
-                seenUsedBytes = usedBytes;
-            } else if (Math.min(allocatedBytes - seenAllocatedBytes, usedBytes - seenUsedBytes) > HEAP_BYTES / 3) {
+                seenKeptBytes = keptBytes();
+            }
+            seenKeptBytes = Math.min(seenKeptBytes, keptBytes());
+            if (Math.min(allocatedBytes - seenAllocatedBytes, keptBytes() - seenKeptBytes) > HEAP_BYTES / 3) {
                 for (int tries = 0; tries < TRIES && !stop(now); tries++) {
                     LockSupport.parkNanos(RETRY_NANOS);
                 }
