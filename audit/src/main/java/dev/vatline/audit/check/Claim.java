@@ -37,7 +37,7 @@ public enum Claim {
     MEMBERSHIP_GUARDS("an unsafe change of nodes is refused"),
     BACKUP_CUT("a restored cluster finishes each call once, in order"),
     BACKUP_MOMENT("a backup has what had committed, and nothing later"),
-    BACKUP_FAILURE("a backup that fails leaves no files"),
+    BACKUP_FAILURE("a failed backup leaves no files, and a damaged one is found"),
     RESTORED_SESSIONS("a restore keeps keys and published objects, and no token"),
     POST_KEYS("a keyed POST runs once, with one outcome on any node"),
     POST_STATUS("a POST's status is true"),

@@ -50,7 +50,7 @@ public final class Disk {
     }
 
     /** Flips one bit of one of the files that have any, and says which. */
-    static String damage(Path folder, Random random) {
+    public static String damage(Path folder, Random random) {
         List<Path> files = files(folder).stream()
                 .filter(file -> file.toFile().length() > 0)
                 .toList();

@@ -73,6 +73,7 @@ final class Backups implements Setting {
             Cluster restored = drill.finishInRestoredCluster();
             Run.checkLogs(restored, stage.verdict);
             restored.stop(stage.verdict.violated().isEmpty());
+            drill.checkDamageIsFound();
         }
     }
 

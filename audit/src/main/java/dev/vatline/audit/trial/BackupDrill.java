@@ -39,6 +39,7 @@ public final class BackupDrill {
     private static final int CALLBACKS = 5;
 
     private final Stage stage;
+    private final Random random;
     private final String name;
     private final Path folder;
     private final Client keeper;
@@ -55,6 +56,7 @@ public final class BackupDrill {
     /** Sets the work going. */
     public BackupDrill(Stage stage, Random random) {
         this.stage = stage;
+        this.random = random;
         name = stage.newName();
         folder = stage.cluster.folder().resolve("backup-" + name);
         tellers = stage.cluster.kernels();
@@ -143,6 +145,13 @@ public final class BackupDrill {
                 reply -> reply.exitCode() == 0);
         stage.expect(Claim.BACKUP_CUT, "the exit code of an upgrade: " + upgrade, 0, upgrade.exitCode());
         return restored;
+    }
+
+    /** Spoils the backup, so it comes last. */
+    public void checkDamageIsFound() {
+        String damage = Disk.damage(folder, random);
+        int exitCode = stage.cluster.launcher.ask("restore", folder, "--check").exitCode();
+        stage.expect(Claim.BACKUP_FAILURE, "the exit code of a check, with a bit flipped in " + damage, 1, exitCode);
     }
 
     private void finish(Client client, Claim claim) {

@@ -2,6 +2,7 @@ package dev.vatline.audit.trial;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
+import dev.vatline.audit.check.Claim;
 import dev.vatline.audit.check.Evidence;
 import dev.vatline.audit.check.FailureEvidence;
 import dev.vatline.audit.check.FloodEvidence;
@@ -35,6 +36,8 @@ public final class VatTrials {
         Target target = stage.anyActor(random).newTarget(Optional.empty());
         List<Outcome> outcomes =
                 stage.await(producer.flood(target, stage.anyActor(random), random.nextBoolean() ? 40 : 80));
+        int cuts = outcomes.contains(Outcome.REFUSED_BY_CUT) ? 1 : 0;
+        stage.expect(Claim.HARD_CAP, "the cuts that a producer heard of", cuts, stage.await(producer.cutsHeard()));
         return () -> new FloodEvidence(Stage.HARD_CAP_BYTES, outcomes, stage.await(target.read()));
     }
 

@@ -5,17 +5,23 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
+import dev.vatline.api.Timer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The one kind of {@link Producer}. It floods once. */
 public final class Flood extends Durable<FloodSteps> implements Producer, FloodSteps {
     private final List<Promise<Integer>> results = new ArrayList<>();
+    private @Nullable Timer listener;
+    private int cutsHeard;
 
     @Override
     public Promise<List<Outcome>> flood(Target target, Actor forwarder, int calls) {
         Deferred<Target> held = newPromise();
         Target reference = forwarder.follow(held.promise().as(Target.class), List.of());
+        listener = whenCut(reference, FloodSteps::wasCut);
         return more(reference, calls, held.resolver(), target);
     }
 
@@ -40,7 +46,18 @@ public final class Flood extends Durable<FloodSteps> implements Producer, FloodS
     }
 
     @Override
+    public void wasCut() {
+        cutsHeard++;
+    }
+
+    @Override
+    public Promise<Integer> cutsHeard() {
+        return Promise.of(cutsHeard);
+    }
+
+    @Override
     public Promise<List<Outcome>> report() {
+        Objects.requireNonNull(listener).cancel();
         return Promise.of(results.stream().map(Outcome::of).toList());
     }
 

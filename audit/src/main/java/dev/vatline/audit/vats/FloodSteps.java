@@ -9,5 +9,7 @@ interface FloodSteps {
 
     Promise<List<Outcome>> drained(Target reference);
 
+    void wasCut();
+
     Promise<List<Outcome>> report();
 }

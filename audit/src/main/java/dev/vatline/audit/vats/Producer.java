@@ -13,4 +13,7 @@ public interface Producer extends Remote {
      * it sends one more, renews the reference, and sends a last one. Returns the outcome of each.
      */
     Promise<List<Outcome>> flood(Target target, Actor forwarder, int calls);
+
+    /** How often the step that it gave to {@code whenCut} ran. */
+    Promise<Integer> cutsHeard();
 }
