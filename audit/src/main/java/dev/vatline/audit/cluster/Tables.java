@@ -37,31 +37,25 @@ public final class Tables {
     public void checkNothingFailedUnseen(Collection<String> abandoned) {
         awaitZero(Claim.NO_HIDDEN_FAILURE, List.of("anomalies"));
         List<String> excused = new ArrayList<>(abandoned);
-        for (JsonNode failure : failures()) {
+        for (JsonNode failure : cluster.launcher.json("failures", "--json").required("failures")) {
             boolean isExcused = excused.stream()
                     .filter(failure.toString()::contains)
                     .findFirst()
                     .map(excused::remove)
                     .orElse(false);
             verdict.check(Claim.NO_HIDDEN_FAILURE, isExcused, failure::toString);
+            if (isExcused) {
+                // Until it is dismissed, it keeps its message in the tables.
+                cluster.launcher.run(
+                        "failures", "--dismiss", failure.required("id").asString());
+            }
         }
-    }
-
-    /** A listed failure keeps its message's references. */
-    public void dismissFailures() {
-        failures()
-                .forEach(failure -> cluster.launcher.run(
-                        "failures", "--dismiss", failure.required("id").asString()));
     }
 
     public void checkEmpty() {
         awaitZero(
                 Claim.EMPTY_TABLES,
                 Stream.concat(OF_PROMISES.stream(), OF_HOLDERS.stream()).toList());
-    }
-
-    private JsonNode failures() {
-        return cluster.launcher.json("failures", "--json").required("failures");
     }
 
     private void awaitZero(Claim claim, List<String> tables) {

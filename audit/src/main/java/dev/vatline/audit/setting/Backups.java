@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Backups of two busy regions, in calm and in trouble. Each that completes is restored. */
 final class Backups implements Setting {
@@ -64,7 +65,8 @@ final class Backups implements Setting {
                 "kill us",
                 () -> stage.expect(
                         Claim.BACKUP_FAILURE, "whether it completed without a region", false, withoutRegion.backUp()));
-        finish(faults, withoutRegion, withoutRegion.backUp());
+        // The manual says to run it again, since any change of leader fails it.
+        finish(faults, withoutRegion, IntStream.range(0, 3).anyMatch(_ -> withoutRegion.backUp()));
     }
 
     @Override

@@ -109,13 +109,12 @@ final class Run {
     private void judge(Stage stage) {
         Tables tables = new Tables(cluster, verdict);
         tables.checkRetired();
+        tables.checkNothingFailedUnseen(stage.abandoned);
         if (setting.forgetsKeys()) {
             tables.checkNoContinuations();
         }
-        tables.checkNothingFailedUnseen(stage.abandoned);
         readEvidence(stage);
         if (setting.forgetsKeys() && verdict.violated().isEmpty()) {
-            tables.dismissFailures();
             endVats(stage);
             stage.client.close();
             tables.checkEmpty();

@@ -84,7 +84,7 @@ public final class WebTrials {
         stage.create(name + "/actor", Actor.class, Blueprint.of(Player.class), stage.anyKernel(random));
         boolean isBatch = random.nextInt(4) == 0;
         Node node = stage.anyNode(random);
-        Optional<ProcessHandle> serving = node.process().filter(_ -> isServing(stage, node));
+        Optional<ProcessHandle> serving = node.process().filter(_ -> isServing(stage, node, name));
         String plan = JsonMapper.shared()
                 .writeValueAsString(
                         Map.of("vat", name, "notes", NOTES, "openAt", random.nextInt(NOTES), "isBatch", isBatch));
@@ -137,10 +137,8 @@ public final class WebTrials {
                 .forEach(_ -> failure.ifPresent(stage.abandoned::add));
     }
 
-    private static boolean isServing(Stage stage, Node node) {
-        return stage.web
-                        .post(node, stage.token, null, call("nobody", "take", 0))
-                        .status()
-                == 404;
+    private static boolean isServing(Stage stage, Node node, String vat) {
+        String json = JsonMapper.shared().writeValueAsString(Map.of("vat", vat, "method", "read"));
+        return stage.web.post(node, stage.token, null, json).status() == 200;
     }
 }
