@@ -48,6 +48,7 @@ public final class ChainBench {
             Shape shape,
             Load load,
             double scale,
+            int vatsPerNode,
             double chainsPerSecond,
             boolean callByCall,
             double delayMillis,

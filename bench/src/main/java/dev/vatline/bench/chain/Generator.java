@@ -41,7 +41,7 @@ final class Generator {
         this.settings = settings;
         this.share = share;
         this.progress = progress;
-        layout = new Layout(client.clusterMap(), share.run(), settings.seed());
+        layout = new Layout(client.clusterMap(), share.run(), settings.seed(), settings.vatsPerNode());
         numbers = IntStream.range(0, layout.stations.size())
                 .filter(rank -> rank % share.generators() == share.generator())
                 .mapToObj(layout.stations::get)

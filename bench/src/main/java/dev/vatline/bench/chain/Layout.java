@@ -20,7 +20,7 @@ final class Layout {
 
     private final List<List<ClusterMap.Seat>> seats;
 
-    Layout(ClusterMap map, String run, long seed) {
+    Layout(ClusterMap map, String run, long seed, int vatsPerNode) {
         regions = map.regions();
         if (regions.size() < 3) {
             throw new IllegalArgumentException("chains need a cluster in three regions, not " + regions);
@@ -29,8 +29,7 @@ final class Layout {
                 .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
                 .count();
         seats = regions.stream().map(region -> seatsNodeByNode(map, region)).toList();
-        int perKernel =
-                Math.ceilDiv(PeakMix.VATS_PER_NODE * nodes, map.kernels().size());
+        int perKernel = Math.ceilDiv(vatsPerNode * nodes, map.kernels().size());
         plan = new Plan(run, seed, seats.stream().map(List::size).toList(), perKernel);
         for (int index = 0; stations.size() < perKernel * map.kernels().size(); index++) {
             for (int region = 0; region < regions.size(); region++) {

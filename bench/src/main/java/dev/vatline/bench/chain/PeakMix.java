@@ -11,7 +11,6 @@ enum PeakMix {
     OVERDRAFT(0.01, 1),
     DEPOSIT(0.066, 1);
 
-    static final int VATS_PER_NODE = 50;
     static final int CALLS_PER_NODE_SECOND = 420;
     static final int PROMISES_PER_NODE = 5000;
 

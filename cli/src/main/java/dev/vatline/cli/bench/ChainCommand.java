@@ -36,6 +36,9 @@ final class ChainCommand extends Benchmark {
     @Option(names = "--scale", paramLabel = "FACTOR", description = "Multiplies the peak load.")
     private double scale = 1;
 
+    @Option(names = "--vats-per-node", paramLabel = "N", description = "Fewer are quicker to set up.")
+    private int vatsPerNode = 50;
+
     @Option(names = "--loss", paramLabel = "PERCENT", description = "Packet loss to inject between regions.")
     private double lossPercent;
 
@@ -76,6 +79,7 @@ final class ChainCommand extends Benchmark {
     Figures measure() throws IOException {
         requireWithin("--seconds", seconds, 1, 86_400);
         requireWithin("--warm-up", warmUpSeconds, 0, 3600);
+        requireWithin("--vats-per-node", vatsPerNode, 1, 10_000);
         requireWithin("--rate", rate, 1, 100_000);
         requireWithin("--delay", delayMillis, 0, 10_000);
         requireWithin("--loss", lossPercent, 0, 50);
@@ -84,6 +88,7 @@ final class ChainCommand extends Benchmark {
                 shape,
                 load,
                 scale,
+                vatsPerNode,
                 rate,
                 callByCall,
                 delayMillis,
