@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
@@ -19,13 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Random faults, which overlap, until the world {@linkplain World#heal heals}. It stays within what the system promises
- * to survive: synced data is lost only where there are three replicas, and only on one node until that has caught up.
+ * to survive: synced data is lost only where there are three replicas, and only on one node until that has caught up, and not while a new kernel is being founded.
  */
 public final class FaultSchedule {
     private static final Duration SHORTEST = Duration.ofMillis(5);
     private static final Duration LONGEST = Duration.ofSeconds(15);
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(30);
     private static final long MAX_CLOCK_JUMP_MILLIS = 60_000;
+    private static final int REPLICAS = 3;
     private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
 
     private final World world;
@@ -35,6 +37,7 @@ public final class FaultSchedule {
     private final RandomGenerator random;
     private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
     private @Nullable SimulatedNode damaged;
+    private int foundedKernels;
     private boolean isDamagePending;
     private boolean isStopped;
 
@@ -47,6 +50,7 @@ public final class FaultSchedule {
                 .toList();
         this.meanGap = meanGap;
         this.random = world.random();
+        foundedKernels = world.kernelIds().size();
         if (!this.kinds.isEmpty()) {
             scheduleNext();
         }
@@ -78,7 +82,24 @@ public final class FaultSchedule {
     }
 
     private boolean mayLoseData() {
-        return !isDamagePending && (damaged == null || damaged.hasCaughtUp());
+        return !isDamagePending && (damaged == null || damaged.hasCaughtUp()) && !isFounding();
+    }
+
+    /** A founder of a new kernel that has not joined yet has an empty disk, which counts as one that was lost. */
+    private boolean isFounding() {
+        List<Integer> kernels = world.kernelIds();
+        while (foundedKernels < kernels.size() && replicasThatHaveJoined(foundedKernels) >= REPLICAS) {
+            foundedKernels++;
+        }
+        return foundedKernels < kernels.size();
+    }
+
+    private long replicasThatHaveJoined(int kernel) {
+        return world.nodes().stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.group() == kernel)
+                .filter(replica -> replica.role() == Role.FOLLOWER || replica.role() == Role.LEADER)
+                .count();
     }
 
     private void inject(Fault kind, SimulatedNode node) {
@@ -107,9 +128,19 @@ public final class FaultSchedule {
             case OLD_DISK -> {
                 SimulatedDisk.Image image = node.saveDisk();
                 isDamagePending = true;
-                later(() -> damage(node, _ -> node.restoreDisk(image)));
+                restoreLater(node, image);
             }
         }
+    }
+
+    private void restoreLater(SimulatedNode node, SimulatedDisk.Image image) {
+        later(() -> {
+            if (isFounding()) {
+                restoreLater(node, image);
+            } else {
+                damage(node, _ -> node.restoreDisk(image));
+            }
+        });
     }
 
     private void damage(SimulatedNode node, Consumer<SimulatedNode> harm) {

@@ -1,6 +1,7 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
@@ -11,6 +12,7 @@ import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.Address;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -23,6 +25,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Does a run's {@link Chore}s, and demands that they all come to an end once the world has healed. */
 final class Operator {
@@ -92,6 +95,17 @@ final class Operator {
                 }
             }
         }
+    }
+
+    /** A client that starts with no address but that of a drained node could never find the cluster. */
+    ClientOptions configure(ClientOptions options) {
+        if (!has(Chore.DRAIN)) {
+            return options;
+        }
+        Stream<Address> others = world.nodes().stream().map(node -> Host.addressOf(node.name()));
+        List<Address> all =
+                Stream.concat(options.addresses().stream(), others).distinct().toList();
+        return ClientOptions.of(all, null, options.token()).inRegion(options.region());
     }
 
     /** Under faults a backup may fail, and then there is none. */

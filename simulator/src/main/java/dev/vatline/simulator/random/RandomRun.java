@@ -178,7 +178,8 @@ public final class RandomRun {
             String region = setting.regionNames().get(dice.nextInt(setting.regions()));
             outsiders.add(Outsider.join(
                     recorder,
-                    world.clientProcess(name, region, options -> options.named(name)),
+                    world.clientProcess(
+                            name, region, options -> operator.configure(options).named(name)),
                     dice.nextBoolean(),
                     setting));
         }
