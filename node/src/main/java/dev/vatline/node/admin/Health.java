@@ -156,7 +156,7 @@ public final class Health {
         if (replica == null) {
             return "has not started";
         }
-        if (replica.role() == Role.WAITING) {
+        if (replica.role() == Role.WAITING && !replica.awaited().isEmpty()) {
             String waiting = "has restarted, and waits to hear from " + names(replica.awaited());
             return lead != null ? waiting : waiting + ". If that node is gone for good, see `vatline override --help`";
         }

@@ -13,6 +13,8 @@ final class PacketReader {
     /** A larger packet's array grows as its bytes arrive, so that announcing a length takes no memory. */
     private static final int FIRST_ARRAY_BYTES = 128 << 10;
 
+    private static final int LETTERS_HTTP = 0x48_54_54_50;
+
     private final ArrayDeque<ByteBuf> unread = new ArrayDeque<>(2);
     private boolean admitted;
     private int unadmittedBytes;
@@ -92,6 +94,10 @@ final class PacketReader {
             }
             length = length << Byte.SIZE | from.readUnsignedByte();
             lengthBytesRead++;
+        }
+        if (length == LETTERS_HTTP) {
+            throw new TooLongFrameException(
+                    "it speaks HTTP: this is a web port, and not the one for clients and nodes");
         }
         int limit = admitted || unadmittedBytes > 0 ? Connection.PACKET_BYTES : Accepted.UNADMITTED_PACKET_BYTES;
         if (Integer.compareUnsigned(length, limit) > 0) {
