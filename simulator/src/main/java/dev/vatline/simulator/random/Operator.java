@@ -102,9 +102,9 @@ final class Operator {
         if (!has(Chore.DRAIN)) {
             return options;
         }
-        Stream<Address> others = world.nodes().stream().map(node -> Host.addressOf(node.name()));
-        List<Address> all =
-                Stream.concat(options.addresses().stream(), others).distinct().toList();
+        List<Address> all = Stream.concat(options.addresses().stream(), addresses())
+                .distinct()
+                .toList();
         return ClientOptions.of(all, null, options.token()).inRegion(options.region());
     }
 
@@ -161,7 +161,11 @@ final class Operator {
     }
 
     private AdminClient admin() {
-        return world.operator("east");
+        return world.operator("east").startingAt(addresses().toList());
+    }
+
+    private Stream<Address> addresses() {
+        return world.nodes().stream().map(node -> Host.addressOf(node.name()));
     }
 
     private CompletableFuture<Void> after(long millis) {
