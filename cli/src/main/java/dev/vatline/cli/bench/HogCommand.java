@@ -1,5 +1,6 @@
 package dev.vatline.cli.bench;
 
+import picocli.CommandLine.Mixin;
 import dev.vatline.bench.hog.HogBench;
 import dev.vatline.bench.hog.Kind;
 import dev.vatline.bench.load.Figures;
@@ -13,13 +14,8 @@ final class HogCommand extends Benchmark {
     @Parameters(paramLabel = "KIND", description = "One of: ${COMPLETION-CANDIDATES}.")
     private Kind kind = Kind.HOT;
 
-    @Option(
-            names = "--heap",
-            paramLabel = "SIZE",
-            converter = Size.class,
-            defaultValue = "512m",
-            description = "Each node's heap.")
-    private long heapBytes;
+    @Mixin
+    private NodeHeap heap = new NodeHeap();
 
     @Option(names = "--kernels", paramLabel = "N", description = "For each node.")
     private int kernels = 1;
@@ -45,7 +41,7 @@ final class HogCommand extends Benchmark {
         requireWithin("--delay", delayMillis, 0, 1000);
         var settings = new HogBench.Settings(
                 kind,
-                (int) (heapBytes >> 20),
+                heap.mebibytes(),
                 kernels,
                 replicas,
                 delayMillis,

@@ -1,5 +1,6 @@
 package dev.vatline.cli.bench;
 
+import picocli.CommandLine.Mixin;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.overload.OverloadBench;
 import java.time.Duration;
@@ -11,13 +12,8 @@ import picocli.CommandLine.Option;
         description = "Hold more than the heap behind one promise, drain it in order, and time other vats meanwhile.",
         subcommands = {HogCommand.class, SurgeCommand.class, SoakCommand.class})
 final class OverloadCommand extends Benchmark {
-    @Option(
-            names = "--heap",
-            paramLabel = "SIZE",
-            converter = Size.class,
-            defaultValue = "512m",
-            description = "Each node's heap.")
-    private long heapBytes;
+    @Mixin
+    private NodeHeap heap = new NodeHeap();
 
     @Option(
             names = "--held",
@@ -38,7 +34,7 @@ final class OverloadCommand extends Benchmark {
         require(heldBytes > 0, "--held must be more than nothing");
         requireWithin("--seconds", seconds, 1, 3600);
         var settings = new OverloadBench.Settings(
-                (int) (heapBytes >> 20), heldBytes, Duration.ofSeconds(seconds), crash, seed);
+                heap.mebibytes(), heldBytes, Duration.ofSeconds(seconds), crash, seed);
         return OverloadBench.run(settings, javaOptions, this::tell);
     }
 }

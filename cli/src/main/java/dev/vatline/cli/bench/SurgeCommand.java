@@ -1,5 +1,6 @@
 package dev.vatline.cli.bench;
 
+import picocli.CommandLine.Mixin;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.surge.SurgeBench;
 import java.time.Duration;
@@ -17,13 +18,8 @@ final class SurgeCommand extends Benchmark {
     @Option(names = "--replicas", paramLabel = "N", description = "1 or 3.")
     private int replicas = 1;
 
-    @Option(
-            names = "--heap",
-            paramLabel = "SIZE",
-            converter = Size.class,
-            defaultValue = "512m",
-            description = "Each node's heap.")
-    private long heapBytes;
+    @Mixin
+    private NodeHeap heap = new NodeHeap();
 
     @Option(names = "--seconds", paramLabel = "N", description = "How long the surge lasts.")
     private int seconds = 30;
@@ -33,7 +29,7 @@ final class SurgeCommand extends Benchmark {
         requireWithin("--seconds", seconds, 1, 120);
         requireWithin("--factor", factor, 1, 10);
         var settings = new SurgeBench.Settings(
-                fromClients, factor, replicas, (int) (heapBytes >> 20), Duration.ofSeconds(seconds));
+                fromClients, factor, replicas, heap.mebibytes(), Duration.ofSeconds(seconds));
         return SurgeBench.run(settings, javaOptions, this::tell);
     }
 }
