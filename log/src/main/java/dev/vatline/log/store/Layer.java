@@ -15,16 +15,33 @@ final class Layer {
     /** A cell, its two arrays' headers, and its places in a hash table and perhaps a tree. */
     static final int CELL_BYTES = 128;
 
+    private static final int MOST_UNSCANNED_LAYERS = 4;
+
     private static final class Space {
         final HashMap<Cell, Cell> cells = new HashMap<>();
 
         @Nullable
         TreeSet<Cell> ordered;
+
+        int unscannedLayers;
     }
 
     private final @Nullable Space[] spaces = new Space[256];
     private long heapBytes;
     private boolean hasDeletions;
+
+    /** An empty layer that keeps in order what this one does, since sorting a full space stalls its loop. */
+    Layer successor() {
+        Layer next = new Layer();
+        for (int number = 0; number < spaces.length; number++) {
+            Space space = spaces[number];
+            if (space != null && space.ordered != null && space.unscannedLayers < MOST_UNSCANNED_LAYERS) {
+                next.space(number).ordered = new TreeSet<>();
+                next.space(number).unscannedLayers = space.unscannedLayers + 1;
+            }
+        }
+        return next;
+    }
 
     long heapBytes() {
         return heapBytes;
@@ -75,6 +92,7 @@ final class Layer {
         if (space.ordered == null) {
             space.ordered = new TreeSet<>(space.cells.keySet());
         }
+        space.unscannedLayers = 0;
         NavigableSet<Cell> range = space.ordered.subSet(new Cell(from), true, new Cell(to), false);
         return descending ? range.descendingIterator() : range.iterator();
     }

@@ -157,7 +157,7 @@ public final class Store {
         frozen = new Frozen(active, new Mark(position, members, spaces));
         frozenNanos = scope.nowNanos();
         dueShare = drawDueShare();
-        active = new Layer();
+        active = active.successor();
         loggedBytes = 0;
     }
 
