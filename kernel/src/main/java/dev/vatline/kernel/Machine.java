@@ -111,7 +111,10 @@ final class Machine implements Kernel {
             protocol.router.endStep();
         }
         for (int steps = 0; steps < budget && !agenda.isEmpty() && !store.isBatchFull(); steps++) {
-            Agenda.Task task = agenda.take();
+            Agenda.Task task = pressure.wantsOnlyBriefWork() ? agenda.takeBrief() : agenda.take();
+            if (task == null) {
+                break;
+            }
             switch (task.kind()) {
                 case VAT -> {
                     hosting.lookahead.beforeSlice(task.subject());

@@ -9,6 +9,11 @@ public interface Pressure {
         return false;
     }
 
+    /** Whether the present {@link Kernel#work} should do only what is expected to be brief. */
+    default boolean wantsOnlyBriefWork() {
+        return false;
+    }
+
     /** Whether the disk is falling behind, so that before long everything would have to wait for it. */
     default boolean isStrained() {
         return false;

@@ -1,11 +1,11 @@
 package dev.vatline.cli.bench;
 
-import picocli.CommandLine.Mixin;
 import dev.vatline.bench.hog.HogBench;
 import dev.vatline.bench.hog.Kind;
 import dev.vatline.bench.load.Figures;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -40,14 +40,7 @@ final class HogCommand extends Benchmark {
         requireWithin("--seconds", seconds, 0, 3600);
         requireWithin("--delay", delayMillis, 0, 1000);
         var settings = new HogBench.Settings(
-                kind,
-                heap.mebibytes(),
-                kernels,
-                replicas,
-                delayMillis,
-                Duration.ofSeconds(seconds),
-                crash,
-                seed);
+                kind, heap.mebibytes(), kernels, replicas, delayMillis, Duration.ofSeconds(seconds), crash, seed);
         return HogBench.run(settings, javaOptions, this::tell);
     }
 }

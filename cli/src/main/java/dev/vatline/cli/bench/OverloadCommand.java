@@ -1,10 +1,10 @@
 package dev.vatline.cli.bench;
 
-import picocli.CommandLine.Mixin;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.overload.OverloadBench;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -33,8 +33,8 @@ final class OverloadCommand extends Benchmark {
     Figures measure() {
         require(heldBytes > 0, "--held must be more than nothing");
         requireWithin("--seconds", seconds, 1, 3600);
-        var settings = new OverloadBench.Settings(
-                heap.mebibytes(), heldBytes, Duration.ofSeconds(seconds), crash, seed);
+        var settings =
+                new OverloadBench.Settings(heap.mebibytes(), heldBytes, Duration.ofSeconds(seconds), crash, seed);
         return OverloadBench.run(settings, javaOptions, this::tell);
     }
 }

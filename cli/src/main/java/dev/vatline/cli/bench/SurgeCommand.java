@@ -1,10 +1,10 @@
 package dev.vatline.cli.bench;
 
-import picocli.CommandLine.Mixin;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.surge.SurgeBench;
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "surge", description = "Offer a cluster more calls than it can answer, and watch it recover.")
@@ -28,8 +28,8 @@ final class SurgeCommand extends Benchmark {
     Figures measure() {
         requireWithin("--seconds", seconds, 1, 120);
         requireWithin("--factor", factor, 1, 10);
-        var settings = new SurgeBench.Settings(
-                fromClients, factor, replicas, heap.mebibytes(), Duration.ofSeconds(seconds));
+        var settings =
+                new SurgeBench.Settings(fromClients, factor, replicas, heap.mebibytes(), Duration.ofSeconds(seconds));
         return SurgeBench.run(settings, javaOptions, this::tell);
     }
 }

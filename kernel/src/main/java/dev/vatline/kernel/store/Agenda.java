@@ -1,6 +1,7 @@
 package dev.vatline.kernel.store;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The work that is ready, taken in turn. Each task does a small step and joins the end again if it has more, so a long
@@ -63,6 +64,11 @@ public final class Agenda {
 
     public boolean isEmpty() {
         return table.size() == 0;
+    }
+
+    public @Nullable Task takeBrief() {
+        briefTasks = 0;
+        return spans.peek(BRIEF_LANE, 0) == null ? null : take();
     }
 
     public Task take() {

@@ -17,6 +17,8 @@ final class Gauges implements Pressure {
     /** A socket's backlog of less than this is within what the heap has set aside for each client. */
     private static final int LARGE_BACKLOG_BYTES = 16 << 10;
 
+    final Respite respite = new Respite();
+
     private final Loop loop;
     private final Leadership leadership;
     private final Map<Long, KernelDriver.Client> clients;
@@ -56,7 +58,14 @@ final class Gauges implements Pressure {
 
     @Override
     public boolean isLate() {
-        return loop.steadyNanos() - stepStartNanos > STEP_NANOS;
+        long nowNanos = loop.steadyNanos();
+        respite.look(nowNanos);
+        return nowNanos - stepStartNanos > STEP_NANOS;
+    }
+
+    @Override
+    public boolean wantsOnlyBriefWork() {
+        return respite.isOn();
     }
 
     @Override

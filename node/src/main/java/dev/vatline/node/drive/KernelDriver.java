@@ -279,6 +279,7 @@ public final class KernelDriver {
     private void advance() {
         kernel.setTime(loop.wallMillis(), loop.steadyMillis());
         gauges.startStep();
+        gauges.respite.startStep(loop.steadyNanos(), gathering.isCommitting());
         boolean hasMoreWork = kernel.work(STEP_BUDGET);
         if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || !hasRoom()) {
             long gatherNanos = gathering.remainingNanos(loop.steadyNanos());
@@ -290,7 +291,10 @@ public final class KernelDriver {
             }
         }
         hasMoreWork |= !heldBack.isEmpty() && hasRoomForBulk() && resumeClients();
-        if (hasMoreWork) {
+        if (hasMoreWork && gauges.respite.isOn() && gathering.isCommitting()) {
+            isWaitingForLog = true;
+            wakeWithin(Math.max(0, gauges.respite.remainingNanos(loop.steadyNanos())));
+        } else if (hasMoreWork) {
             queueStep();
         } else if (!isWaitingForLog) {
             long dueMillis = kernel.millisUntilDue();
