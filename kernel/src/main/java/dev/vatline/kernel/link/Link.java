@@ -14,6 +14,7 @@ final class Link {
 
     private static final int DOUBTFUL_WINDOW_BYTES = 64 << 10;
     private static final int PACKET_BYTES = 1 << 20;
+    private static final int FRAME_COST_BYTES = 400;
     private static final int MAX_DOUBLINGS = 2;
     private static final int REPLY_BYTES = 1 << 20;
 
@@ -61,9 +62,14 @@ final class Link {
         return owedSinceMillis == NEVER ? 0 : nowMillis - owedSinceMillis;
     }
 
-    /** Whether the link is moving, and has more than this unacknowledged. */
-    boolean isMovingWith(long backlogBytes) {
-        return timeouts == 0 && outbox.backlogBytes() > backlogBytes;
+    /**
+     * Whether the link is moving, and has more than this unacknowledged. Small frames take their receiver longer than
+     * their bytes suggest. They count for more, but not so much that a sender would wait with no acknowledgment due.
+     */
+    boolean isMovingWith(long limitBytes) {
+        long bytes = outbox.backlogBytes();
+        long frames = outbox.sealed() - outbox.acknowledged();
+        return timeouts == 0 && bytes + Math.min(frames * FRAME_COST_BYTES, bytes * 3 / 2) > limitBytes;
     }
 
     /** Sends what is waiting at the next seal, or lets it wait a little for other traffic. */
