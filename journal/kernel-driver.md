@@ -16,7 +16,8 @@ of about 55, so only large differences mean anything.
 | **Seal at every step, but once two batches are committing, at most one a millisecond** | 70,900 and 68,100 | 2.5 and 2.2 ms |
 
 The fixed wait cost about 13%. The other two cannot be told apart here. The third is kept because it bounds the batches that wait on
-a slow disk or a distant follower, but no gain from that has been measured.
+a slow disk or a distant follower, but no gain from that has been measured. It is now the rule for a quiet kernel only:
+a busy one [waits longer](throughput.md#when-a-busy-kernel-seals).
 
 ## A log that falls behind
 

@@ -1,4 +1,4 @@
-# Values: our own shapes on Jackson's CBOR streams
+# Values: our own shapes, in CBOR
 
 **Problem.** Every turn reads a message and an object's fields, and writes the fields and a result. The target was a few
 microseconds. The same types must also be compared between two versions of a program, and come from clients that may send
@@ -8,7 +8,7 @@ anything.
 
 - *Jackson's data binding.* Not built or timed. It would have needed its coercions turned off one by one, a per-call
   context for references, a list of types that it must never construct, and a second walk of the types for upgrades.
-- *A sealed `Shape` for each declared type, on Jackson's streaming CBOR.* Chosen. Writing goes by the objects themselves,
+- *A sealed `Shape` for each declared type, on streaming CBOR.* Chosen. Writing goes by the objects themselves,
   so a resolver or a JSON argument needs no declared type. Reading goes by shape. The upgrade check walks the same shapes,
   so it cannot disagree with the reader about what a type contains.
 - *Keeping objects in memory between turns.* Not built. A turn that throws would have to restore them, and the kernel would
@@ -17,14 +17,14 @@ anything.
 
 **Measured** with `TurnCost` (processor time, median of seven rounds, three runs on a busy 32-core machine):
 
-| Turn | Time | Allocated |
-|---|---|---|
-| Increment, 100-byte payload | 805 to 925 ns | 3.1 to 3.2 kB |
-| Send, and save a continuation | 1,113 to 1,244 ns | 4.3 to 4.4 kB |
-| Refusal | 486 to 540 ns | 2.3 to 2.4 kB |
+| Turn | On Jackson's streams | Allocated | On our own reader and writer (one run) | Allocated |
+|---|---|---|---|---|
+| Increment, 100-byte payload | 805 to 997 ns | 3.1 to 3.2 kB | 383 ns | 1.0 kB |
+| Send, and save a continuation | 1,113 to 1,244 ns | 4.3 to 4.4 kB | 686 ns | 1.7 kB |
+| Refusal | 486 to 598 ns | 2.3 to 2.4 kB | 417 ns | 0.8 kB |
 
-That met the target at the first try, so nothing was tuned. A turn makes two parsers and two generators; a CBOR reader of
-our own is the next thing to try if the garbage shows in a profile.
+Jackson met the target at the first try. But a call set up eleven parsers and generators, for values of a few dozen bytes, and
+that [showed under load](throughput.md). Commit `522a2a2` replaced them with about 400 lines. A test has Jackson read what they write.
 
 **What the first version got wrong.** These were found by reading it again, not by a failure.
 
