@@ -281,7 +281,7 @@ public final class KernelDriver {
         gauges.startStep();
         gauges.respite.startStep(loop.steadyNanos(), gathering.isCommitting());
         boolean hasMoreWork = kernel.work(STEP_BUDGET);
-        if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || !hasRoom()) {
+        if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || !hasRoomForBulk()) {
             long gatherNanos = gathering.remainingNanos(loop.steadyNanos());
             isWaitingForLog = gatherNanos > 0 && !hasMoreWork && hasRoom();
             if (isWaitingForLog) {

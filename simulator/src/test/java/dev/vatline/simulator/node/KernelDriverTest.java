@@ -12,8 +12,12 @@ import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -113,12 +117,36 @@ class KernelDriverTest {
             doors.forEach(door -> door.carry(new byte[1 << 20]));
         }
 
-        assertThat(slow.runUntil(
-                        () -> !slow.node("east-0").drivers().getFirst().hasRoomForBulk(), Duration.ofSeconds(1)))
+        KernelDriver driver = slow.node("east-0").drivers().getFirst();
+        assertThat(slow.runUntil(() -> !driver.hasRoomForBulk(), Duration.ofSeconds(1)))
                 .isTrue();
+        assertThat(slow.runUntil(() -> !driver.hasRoom(), Duration.ofSeconds(20)))
+                .as("whether they took the room that links and small requests need")
+                .isFalse();
         senders.forEach(Client::awaitSaved);
         assertThat(senders.getFirst().await(doors.getFirst().unlock())).isEqualTo(84);
         assertThat(hellos[0]).as("reconnections").isZero();
+    }
+
+    /** A real node reads no client's large packet until there is room for it. */
+    @Test
+    void aLargeRequestThatIsIgnoredDoesNotKeepItsRoom() {
+        client.await(
+                client.create("door", Door.class, Blueprint.of(LockedDoor.class).onKernel(0)));
+        SimulatedClient first = world.clientProcess(
+                "first", "east", options -> options.named("feed").onKernel(0));
+        Door door = first.client().await(first.client().lookup("door", Door.class));
+        Host leader = world.leaderOf(0).host();
+        Cut delay = world.network().freeze(first.host(), leader);
+        door.carry(new byte[1 << 20]);
+        world.clientProcess("second", "east", options -> options.named("feed").onKernel(0))
+                .client()
+                .kernel();
+        world.run(Duration.ofSeconds(1));
+        delay.mend();
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(world.leaderOf(0).drivers()).allMatch(KernelDriver::hasRoomForBulk);
     }
 
     @ParameterizedTest
