@@ -148,7 +148,9 @@ class FactsTest {
                 .isEqualTo(first.index() - 1);
         assertThat(script.kernel(2).census().heldFrames())
                 .isEqualTo(facts(2, Query.of(Range.all(Space.PARKED))).size());
-        assertThat(edges(0, Space.OUTBOXES)).contains(List.of(0L, bob));
+        assertThat(edges(0, Space.OUTBOXES))
+                .as("the relay, which is not acknowledged yet, its argument, and the first call")
+                .containsExactly(List.of(0L, ann), List.of(0L, bob), List.of(0L, bob));
         assertThat(Recount.check(Map.of(0, script.rig.machines.get(0).rows)))
                 .anyMatch(problem -> problem.startsWith("not at rest"));
     }

@@ -57,7 +57,7 @@ class CostlyCallTest {
             allocated   | throw new AssertionError(wide());
             allocated   | wide().stream().collect(Collectors.joining());
             allocated   | String.join(",", wide().toArray(String[]::new));
-            undone      | var j = new StringJoiner(big()); for (int i = 0; i < 1500; i++) j.add(""); j.toString();
+            allocated   | var j = new StringJoiner(big()); for (int i = 0; i < 1500; i++) j.add(""); j.toString();
             allocated   | String s = big().repeat(12); result = s + s + s + s + s + s + s + s + s + s + s + s + s + s + s + s + s + s + s + s + s + s;
             allocated   | wide().forEach(new StringBuilder()::append);
             allocated   | wide().stream().map(String::toUpperCase).toList();
@@ -67,8 +67,8 @@ class CostlyCallTest {
             allocated   | numbers(0).stream().gather(Gatherers.windowSliding(50_000)).toList();
             allocated   | big().replaceAll("x", big());
             allocated   | java.util.regex.Pattern.compile("").matcher(big()).replaceAll(big());
-            undone      | big().repeat(12).split("");
-            undone      | "x\\n".repeat(6_000_000).lines().toList();
+            allocated   | big().repeat(12).split("");
+            allocated   | "x\\n".repeat(6_000_000).lines().toList();
             allocated   | "x\\n".repeat(100_000).indent(100_000);
             allocated   | new java.time.format.DateTimeFormatterBuilder().padNext(2_000_000_000);
             undone      | shared().hashCode();
@@ -78,6 +78,8 @@ class CostlyCallTest {
             undone      | Stream.of(shared()).distinct().toList();
             undone      | Stream.of(shared()).collect(Collectors.toSet());
             undone      | Stream.of(1).collect(Collectors.groupingBy(n -> shared()));
+            undone      | "a".repeat(80).matches("(.*a){20}b");
+            undone      | java.util.regex.Pattern.compile("(.*a){20}b").matcher("a".repeat(80)).find();
             undone      | "a".repeat(80).splitWithDelimiters("(.*a){20}b", 0);
             allocated   | Set.of(wide(), wide());
             allocated   | Stream.of(1, 1).collect(Collectors.toUnmodifiableMap(n -> n, n -> wide()));
@@ -87,7 +89,7 @@ class CostlyCallTest {
             undone      | "İ".repeat(1_000_000).toLowerCase(Locale.ROOT);
             undone      | Predicate.isEqual(shared()).test(shared());
             undone      | Collections.replaceAll(new ArrayList<>(shared()), shared().getFirst(), 1);
-            undone      | cycle().hashCode();
+            stack       | cycle().hashCode();
             stack       | Function<Object, Object> f = Function.identity(); for (int i = 0; i < 200_000; i++) f = f.andThen(Function.identity()); try { f.apply(1); } catch (Throwable ignored) {}
             stack       | "ab".repeat(200_000).matches("(a|b)*");
             undone      | new ArrayList<>(numbers(0)).removeAll(numbers(-200_000));
