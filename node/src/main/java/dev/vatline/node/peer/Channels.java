@@ -119,6 +119,12 @@ public final class Channels {
         return line != null && line.isAnswered();
     }
 
+    /** As {@link #warm}, but false also while the node is late in answering a ping. */
+    boolean isPrompt(int node, Lane lane) {
+        Line line = node == self.id() ? null : line(node, lane);
+        return line != null && line.isAnswered() && !line.isOverdue();
+    }
+
     /** Sends to every node that this loop is connected to. */
     public void broadcast(PeerMessage message) {
         byte[] packet = message.encode();

@@ -63,8 +63,8 @@ public final class Funnels {
         if (message instanceof LinkPacket) {
             Offer offer = offers.get(node);
             boolean isInward = offer != null && loop.steadyMillis() < offer.untilMillis;
-            Integer funnel = isInward ? Integer.valueOf(offer.funnel) : cameBy.get(node);
-            if (funnel != null && (isInward || crowding.isFunnel(funnel)) && channels.warm(funnel, lane)) {
+            Integer funnel = offer != null && isInward ? Integer.valueOf(offer.funnel) : cameBy.get(node);
+            if (funnel != null && (isInward || crowding.isFunnel(funnel)) && channels.isPrompt(funnel, lane)) {
                 Relayed relayed = new Relayed(self.id(), node, isInward, lane, message.encode());
                 return channels.send(funnel, lane, relayed, isAwaited);
             }

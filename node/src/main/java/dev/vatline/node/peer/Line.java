@@ -28,6 +28,7 @@ final class Line implements Connection.Listener, Sender {
     private boolean isAnswered;
     private boolean isClosed;
     private boolean isPinged;
+    private boolean isOverdue;
     private long awaitedSinceMillis = NEVER;
     private int largestPacketBytes;
     private @Nullable String refusal;
@@ -49,6 +50,11 @@ final class Line implements Connection.Listener, Sender {
 
     boolean isAnswered() {
         return isAnswered;
+    }
+
+    /** Whether a ping has gone unanswered from one check to the next. */
+    boolean isOverdue() {
+        return isOverdue;
     }
 
     boolean isClosed() {
@@ -92,6 +98,7 @@ final class Line implements Connection.Listener, Sender {
             close("it does not answer");
             return false;
         }
+        isOverdue = isPinged;
         if (silentMillis > PING_AFTER_MILLIS && !isPinged) {
             isPinged = true;
             connection.send(new PeerMessage.Ping().encode());
@@ -119,6 +126,7 @@ final class Line implements Connection.Listener, Sender {
         largestPacketBytes = Math.max(largestPacketBytes, packet.length);
         awaitedSinceMillis = NEVER;
         isPinged = false;
+        isOverdue = false;
         if (message instanceof PeerMessage.OfLine ofLine) {
             handle(ofLine);
             return;

@@ -81,6 +81,21 @@ class FunnelsTest {
         assertThat(talkers).hasSize(2).doesNotContain(funnel);
     }
 
+    /** The crowded node's own calls keep coming, so the sender's route never falls silent. */
+    @Test
+    void aSenderThatCannotReachItsFunnelGoesDirect() {
+        watch(Duration.ofSeconds(1));
+        var funnels = talkers.stream().map(name -> world.node(name).host()).toList();
+        Client client = world.clientProcess("back", "east", options -> options.onKernel(0))
+                .client();
+        Traffic.Tally tally = client.await(Traffic.create(client, "tally-back", 17));
+        send(client, tally, 1);
+        world.run(Duration.ofSeconds(5));
+        world.network().partition(List.of(world.leaderOf(17).host()), funnels);
+
+        assertThat(watch(Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(2));
+    }
+
     @Test
     void theCrowdFollowsItsKernelToAnotherNode() {
         world.node(HOT).destroy();
