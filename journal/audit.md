@@ -48,3 +48,5 @@ Eleven trips are 3,300 ms and twelve are 3,600, so the quickest of three tries d
   so they came when it was over. Now the command returns at once, and the signal is sent directly.
 - An unobserved failure was taken for a violation, but the POST that caused it had been abandoned by its caller, which the manual lists.
   Each such attempt now excuses one entry. And a refused `create` was expected to be "not run", which the manual does not say.
+- Wiping any one node in each region seemed safe, since each kernel keeps two replicas. But the map has a replica in each region. One
+  run wiped two of those, and the map waited for `override`. Now exactly one of the three is a keeper.

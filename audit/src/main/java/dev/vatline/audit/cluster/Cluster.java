@@ -11,6 +11,9 @@ import tools.jackson.databind.JsonNode;
 
 /** A local cluster of the audit's own, run only through the launcher. */
 public final class Cluster {
+    /** The number under which the status lists the map, after all that kernels can have. */
+    private static final int MAP_GROUP = 32_768;
+
     public final Launcher launcher;
 
     private final Path checkout;
@@ -59,6 +62,15 @@ public final class Cluster {
     /** The status, whatever is wrong. It has no fields if the cluster cannot be reached. */
     public JsonNode status() {
         return launcher.json("status", "--json");
+    }
+
+    /** The nodes that hold the map's replicas. */
+    public List<String> keepers() {
+        return status().required("nodes")
+                .valueStream()
+                .filter(node -> node.findValues("group").stream().anyMatch(group -> group.asInt() == MAP_GROUP))
+                .map(node -> node.required("name").asString())
+                .toList();
     }
 
     public int kernels() {

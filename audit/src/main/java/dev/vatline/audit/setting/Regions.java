@@ -1,6 +1,8 @@
 package dev.vatline.audit.setting;
 
 import dev.vatline.audit.check.Claim;
+import dev.vatline.audit.cluster.Cluster;
+import dev.vatline.audit.cluster.Fault;
 import dev.vatline.audit.cluster.Faults;
 import dev.vatline.audit.cluster.Launcher;
 import dev.vatline.audit.cluster.Waiting;
@@ -53,8 +55,7 @@ final class Regions implements Setting {
         token.checkReach();
         token.checkRevocation(revoke -> faults.during("partition asia", revoke));
 
-        Changes.whileChanging(
-                stage, () -> faults.inflict("destroy " + eu.get(0), "destroy " + us.get(0), "destroy " + asia.get(0)));
+        Changes.whileChanging(stage, () -> faults.inflict(oneDiskOfEachGroup(stage.cluster, faults)));
         Changes.whileChanging(
                 stage, () -> faults.inflict("partition eu us --one-way", "pause " + asia.get(1), "kill " + us.get(1)));
         stage.cluster.control("set --delay 40 --jitter 5 --loss 5");
@@ -66,5 +67,21 @@ final class Regions implements Setting {
                 "whether refused: " + reply,
                 true,
                 reply.output().contains("UpgradeRefused"));
+    }
+
+    /** Wipes a node in each region. Just one is a keeper, since the map too has only three replicas. */
+    private static List<Fault> oneDiskOfEachGroup(Cluster cluster, Faults faults) {
+        List<String> keepers = faults.shuffled(cluster.keepers());
+        String keeper = keepers.getFirst();
+        return cluster.regions().stream()
+                .map(faults::victims)
+                .map(nodes -> nodes.contains(keeper)
+                        ? keeper
+                        : nodes.stream()
+                                .filter(node -> !keepers.contains(node))
+                                .findFirst()
+                                .orElseThrow())
+                .map(node -> Fault.of(cluster, "destroy " + node))
+                .toList();
     }
 }
