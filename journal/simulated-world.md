@@ -87,7 +87,8 @@ the commits or a refusal.
 | Log files | 0.74 million | 151 |
 
 It found no fault in the product. Its one finding was in the tests' own program: it turned a standing order's interval into
-zero, and the vat paid for ever. The targets run without Jazzer in the normal build, on their seeds and 500 mutations each.
+zero, and the vat paid for ever. After the formats of values, copies and the log had changed, each target ran for 150 s more:
+36 million inputs in all, and no finding. The targets run without Jazzer in the normal build, on their seeds and 500 mutations each.
 
 ## Attacking the overload rules
 
