@@ -21,8 +21,8 @@ final class Segment implements AutoCloseable {
     private static final String MAGIC = "vatline log";
     private static final int VERSION = 1;
 
-    /** What a file is called while it has neither its old header nor its new one. */
-    private static final String REUSED = "reused";
+    /** What a file is called while it has neither its old header nor its new one. Recovery deletes drafts. */
+    private static final String REUSED = "reused.draft";
 
     /** A sync that changes a file's length must commit the file system's journal too, so zeros are written ahead. */
     private static final byte[] ZEROS = new byte[256 << 10];

@@ -26,6 +26,11 @@ final class DiskFaultsTest {
             group.founders.forEach(id -> group.machine(id).start());
             group.commit(3);
             assertThat(group.founders).noneMatch(id -> group.machine(id).is(Role.FAILED));
+            group.awaitHealth();
+            Disk disk = leader.disk.storage().disk();
+            assertThat(disk.folder(disk.list().getFirst()).list())
+                    .as("what a crash at write %d leaves", write)
+                    .allMatch(name -> name.matches("(log|checkpoint)-[0-9-]+"));
         }
     }
 
