@@ -43,7 +43,7 @@ public interface Kernel {
     void receiveFromClient(long connection, byte[] packet);
 
     /**
-     * Whether a client's packets should wait in its socket, as they would only queue for a link or a busy vat. This ends
+     * Whether a client's packets should wait in its socket, as they would only queue for a link. This ends
      * by itself, whatever the client and the programs do.
      */
     boolean isClientAhead(long connection);

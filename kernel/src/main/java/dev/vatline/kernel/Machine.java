@@ -96,7 +96,7 @@ final class Machine implements Kernel {
 
     @Override
     public boolean isClientAhead(long connection) {
-        return hosting.clients.isAhead(connection);
+        return hosting.clients.crowdsLink(connection);
     }
 
     @Override

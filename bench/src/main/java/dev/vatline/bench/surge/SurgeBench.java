@@ -132,7 +132,8 @@ public final class SurgeBench {
     private double saturate(Duration length) {
         Semaphore room = new Semaphore(VOLLEYS_IN_FLIGHT);
         double perSecond = answersPerSecond(() -> {
-            for (BooleanSupplier isOver = after(length); !isOver.getAsBoolean(); ) {
+            long before = answered.get();
+            for (BooleanSupplier isOver = after(length); !isOver.getAsBoolean() || answered.get() == before; ) {
                 room.acquireUninterruptibly();
                 fire(room::release);
             }

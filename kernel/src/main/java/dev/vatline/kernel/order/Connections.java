@@ -38,7 +38,7 @@ public final class Connections {
     private static final int QUANTA_IN_SOFT_LIMIT = 4096;
 
     /** What a call costs to hold, beside its messages. */
-    private static final int CALL_BYTES = 128;
+    static final int CALL_BYTES = 128;
 
     /** From the soft limit to twice that, the pace halves this many times, down to the slowest. */
     private static final int HALVINGS = 12;
@@ -162,7 +162,7 @@ public final class Connections {
     /** Pays a debt off for the time that has passed, and returns how long to wait before trying again, or zero. */
     public long payOff(long vat, Debt debt) {
         long undeliveredBytes = undeliveredBytes(vat, debt.connection);
-        boolean isAhead = isAhead(vat, debt);
+        boolean isAhead = isAhead(vat, connections.peek(vat, debt.connection), debt.kernel);
         double crowding = isAhead ? 2 : (double) undeliveredBytes / (double) caps.softBytes();
         double bytesPerMilli =
                 (double) caps.slowestBytesPerSecond() / 1000 * StrictMath.pow(2, HALVINGS * Math.max(0, 2 - crowding));
@@ -176,9 +176,9 @@ public final class Connections {
         return Math.min(isAhead ? Links.CROWDED_MILLIS : REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
     }
 
-    /** Whether a debt's source is ahead of something that is moving, and that will catch up by itself. */
-    public boolean isAhead(long vat, Debt debt) {
-        return isAhead(vat, connections.peek(vat, debt.connection), debt.kernel);
+    /** Whether a debt's connection is one of those that crowd a link just now. */
+    public boolean crowdsLink(long vat, Debt debt) {
+        return crowdsLink(undeliveredBytes(vat, debt.connection), debt.kernel);
     }
 
     /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */

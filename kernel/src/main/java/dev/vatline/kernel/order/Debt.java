@@ -27,6 +27,14 @@ public final class Debt {
         }
     }
 
+    /** Makes this a token debt, which is paid at the same pace as an earlier one. */
+    public void keepPlaceBehind(Debt earlier) {
+        connection = earlier.connection;
+        kernel = earlier.kernel;
+        bytes = Connections.CALL_BYTES;
+        paidUntilMillis = earlier.paidUntilMillis;
+    }
+
     /** Starts to pay where an earlier debt ended, and takes over what was left of it. */
     public void follow(Debt earlier) {
         bytes += earlier.bytes;

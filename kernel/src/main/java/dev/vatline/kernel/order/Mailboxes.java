@@ -11,7 +11,7 @@ public interface Mailboxes {
     /** Has a vat act on a promise that has settled, or on a continuation that is ready, before it reads more mail. */
     void notice(long vat, long name);
 
-    /** Whether a vat is ready to run, and has many answers that it has yet to read, in a kernel that is behind. */
+    /** Whether a vat has many answers that it has yet to read, in a kernel that is behind. */
     boolean isBehindWithAnswers(long vat);
 
     /** What a vat is called, or nothing if it has ended. */

@@ -56,9 +56,9 @@ public final class Clients {
         }
     }
 
-    public boolean isAhead(long connection) {
+    public boolean crowdsLink(long connection) {
         Attachment attachment = connections.get(connection);
-        return attachment != null && !attachment.isOver && reports.isAhead(attachment);
+        return attachment != null && !attachment.isOver && reports.crowdsLink(attachment);
     }
 
     /** After a restore, no process may go on with a session: it may have seen what these rows have not. */

@@ -11,6 +11,10 @@ import java.util.Deque;
  */
 final class Receipts {
     private static final int MOST_DEBTS = 4096;
+    private static final int REQUESTS_PER_DEBT = 64;
+
+    /** A client that heard of all its requests at once would send as many again at once. */
+    private static final int DEBTS_PER_PAYMENT = 8;
 
     /** The requests from {@code first} on are not reported until this is paid. */
     private record Owed(long first, Debt debt) {}
@@ -18,8 +22,12 @@ final class Receipts {
     private final Deque<Owed> owed = new ArrayDeque<>();
 
     void add(long request, Debt debt) {
-        if (owed.size() >= MOST_DEBTS) {
-            owed.getLast().debt.add(debt);
+        Owed last = owed.peekLast();
+        if (last != null && debt.isPaid()) {
+            debt.keepPlaceBehind(last.debt);
+        }
+        if (last != null && (owed.size() >= MOST_DEBTS || request - last.first < REQUESTS_PER_DEBT)) {
+            last.debt.add(debt);
         } else if (!debt.isPaid()) {
             owed.add(new Owed(request, debt));
         }
@@ -27,7 +35,10 @@ final class Receipts {
 
     /** Pays for the time that has passed, and returns how long to wait before paying again, or zero if all is paid. */
     long payOff(long session, Connections connections) {
-        while (!owed.isEmpty()) {
+        for (int paid = 0; !owed.isEmpty(); paid++) {
+            if (paid == DEBTS_PER_PAYMENT) {
+                return 1;
+            }
             Debt oldest = owed.getFirst().debt;
             long waitMillis = connections.payOff(session, oldest);
             if (waitMillis > 0) {
@@ -41,9 +52,9 @@ final class Receipts {
         return 0;
     }
 
-    /** Whether the latest request that left a debt is still ahead of its link or of a busy vat. */
-    boolean isAhead(long session, Connections connections) {
-        return !owed.isEmpty() && connections.isAhead(session, owed.getLast().debt);
+    /** Whether the latest request that left a debt went to a link that is still crowded. */
+    boolean crowdsLink(long session, Connections connections) {
+        return !owed.isEmpty() && connections.crowdsLink(session, owed.getLast().debt);
     }
 
     /** The last request that the client may hear is saved. */

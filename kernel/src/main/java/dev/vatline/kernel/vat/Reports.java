@@ -50,8 +50,8 @@ final class Reports {
         return events.sessionsWithNews().isEmpty() ? retryMillis : 0;
     }
 
-    boolean isAhead(Attachment attachment) {
-        return attachment.receipts.isAhead(attachment.session, charges);
+    boolean crowdsLink(Attachment attachment) {
+        return attachment.receipts.crowdsLink(attachment.session, charges);
     }
 
     void seal(List<Output> outputs, Pressure pressure) {

@@ -74,7 +74,7 @@ final class Vats implements Mailboxes {
     @Override
     public boolean isBehindWithAnswers(long id) {
         Vat vat = allMail.size() > mostMail ? vats.peek(id, 0) : null;
-        return vat != null && vat.isScheduled && vat.answers > BACKLOG_MAIL;
+        return vat != null && vat.answers > BACKLOG_MAIL;
     }
 
     private static void countAnswer(Vat vat, Mail mail, int change) {
