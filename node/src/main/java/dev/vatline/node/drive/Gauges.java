@@ -14,6 +14,11 @@ final class Gauges implements Pressure {
     /** Turns that are slow end a step sooner, or a chain of them would keep everyone else's packets unread. */
     private static final long STEP_NANOS = 2_000_000;
 
+    /** Each packet read since the last step lengthens this one, or a busy loop would take calls faster than it ran them. */
+    private static final long NANOS_PER_PACKET = 50_000;
+
+    private static final long LONGEST_STEP_NANOS = 20_000_000;
+
     /** A socket's backlog of less than this is within what the heap has set aside for each client. */
     private static final int LARGE_BACKLOG_BYTES = 16 << 10;
 
@@ -26,7 +31,8 @@ final class Gauges implements Pressure {
     /** A client that has been disconnected stays here until its backlog is gone. */
     private final Set<KernelDriver.Client> backlogged = new LinkedHashSet<>();
 
-    private long stepStartNanos;
+    private long stepEndNanos;
+    private long packets;
     private long committingBytes;
 
     Gauges(Loop loop, Leadership leadership, Map<Long, KernelDriver.Client> clients) {
@@ -35,8 +41,13 @@ final class Gauges implements Pressure {
         this.clients = clients;
     }
 
+    void received() {
+        packets++;
+    }
+
     void startStep() {
-        stepStartNanos = loop.steadyNanos();
+        stepEndNanos = loop.steadyNanos() + Math.clamp(packets * NANOS_PER_PACKET, STEP_NANOS, LONGEST_STEP_NANOS);
+        packets = 0;
     }
 
     void sealed(List<Output> outputs) {
@@ -60,7 +71,7 @@ final class Gauges implements Pressure {
     public boolean isLate() {
         long nowNanos = loop.steadyNanos();
         respite.look(nowNanos);
-        return nowNanos - stepStartNanos > STEP_NANOS;
+        return nowNanos - stepEndNanos > 0;
     }
 
     @Override

@@ -136,6 +136,7 @@ public final class KernelDriver {
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receive(int peer, byte[] packet) {
+        gauges.received();
         take(packet, _ -> kernel.receive(peer, packet));
     }
 
