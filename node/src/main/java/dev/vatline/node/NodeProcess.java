@@ -84,12 +84,7 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node is listening. Throws, with a message for an operator, if it cannot. */
     public static NodeProcess start(NodeConfig config) {
-        NodeConfig.TlsFiles files = config.tls();
-        Tls tls = Tls.forNode(files.authority(), files.certificate(), files.key());
-        if (!tls.nodeName().equals(config.name())) {
-            throw new IllegalArgumentException("%s was issued for %s, and this node's name is %s"
-                    .formatted(files.certificate(), tls.nodeName(), config.name()));
-        }
+        Tls tls = config.readTls();
         Charter founding = config.founding();
         DataFolder folder = openData(config);
         try {

@@ -16,7 +16,7 @@ import java.util.TreeSet;
  * and shares the crowd among them.
  */
 public final class Crowding {
-    private static final int PACKETS_PER_FUNNEL = 800;
+    private static final int PACKETS_PER_FUNNEL = 1_400;
     private static final int FEWEST_FUNNELS = 2;
     private static final int MOST_FUNNELS = 24;
 
