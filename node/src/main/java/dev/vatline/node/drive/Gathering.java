@@ -13,20 +13,25 @@ final class Gathering {
     /** A kernel is busy after a batch of this many turns and requests. */
     private static final int BUSY_TURNS = 16;
 
+    /** A smaller batch that went to this many peers shows a popular kernel, whose machine is short of time for packets. */
+    private static final int POPULAR_PACKETS = 4;
+
     private static final long NANOS_PER_TURN = 5_000;
     private static final long NANOS_PER_PACKET = 100_000;
     private static final long BUSY_NANOS = 2_000_000;
 
-    /** A busy kernel also waits for its last batch to commit, but no longer than this. */
+    /** A busy or popular kernel waits for its last batch to commit, but no longer than this. */
     private static final long COMMIT_NANOS = 5_000_000;
 
     private long sealedNanos;
     private long busyNanos;
     private int committing;
+    private boolean isPopular;
 
     void sealed(long nowNanos, long turns, int packets) {
         sealedNanos = nowNanos;
         busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
+        isPopular = packets >= POPULAR_PACKETS;
         committing++;
     }
 
@@ -41,7 +46,7 @@ final class Gathering {
     /** Zero or less if the next batch is due. A commit can make it due sooner. */
     long remainingNanos(long nowNanos) {
         long waitNanos;
-        if (busyNanos > 0) {
+        if (busyNanos > 0 || isPopular) {
             waitNanos = isCommitting() ? COMMIT_NANOS : busyNanos;
         } else if (committing >= EAGER_COMMITS) {
             waitNanos = QUIET_NANOS;
