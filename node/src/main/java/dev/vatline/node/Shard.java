@@ -229,7 +229,7 @@ final class Shard implements Channels.Events {
             throw new MalformedException("a packet from a kernel to itself");
         }
         if (!link.isCopy()) {
-            funnels.heard(sender);
+            funnels.heard(sender, link);
         }
         if (link.from() < self.map().kernels().size() && driver.hasRoom() && copies.take(sender, link)) {
             routes.heard(link.from(), sender.node(), link.term());

@@ -49,7 +49,7 @@ public final class Crowding {
     }
 
     /** Counts a packet for one of this loop's kernels, and offers its sender a funnel now and then. */
-    public void count(Sender sender) {
+    public void count(Sender sender, PeerMessage.LinkPacket link) {
         int node = sender.node();
         if (node == self.id() || node == ClusterMap.NOBODY) {
             return;
@@ -59,10 +59,11 @@ public final class Crowding {
         if (funnels.isEmpty() || funnels.contains(node)) {
             return;
         }
-        Long offered = offeredMillis.get(node);
+        int kernels = link.from() << 16 | link.group();
+        Long offered = offeredMillis.get(kernels);
         if (offered == null || loop.steadyMillis() - offered >= Funnels.OFFER_MILLIS / 2) {
-            offeredMillis.put(node, loop.steadyMillis());
-            sender.reply(new PeerMessage.Funnel(funnels.get(node % funnels.size())));
+            offeredMillis.put(kernels, loop.steadyMillis());
+            sender.reply(new PeerMessage.Funnel(link.group(), funnels.get(node % funnels.size())));
         }
     }
 

@@ -25,7 +25,7 @@ public final class Funnels {
 
     private static final long GATHER_NANOS = 1_500_000;
 
-    private record Offer(int funnel, long untilMillis) {}
+    private record Offer(int node, int funnel, long untilMillis) {}
 
     /** The first sender of a message that came through a funnel. Answers go back the same way. */
     private record Beyond(int node, int here, Sender funnel) implements Sender {
@@ -44,9 +44,11 @@ public final class Funnels {
     private final Self self;
     private final Channels channels;
     private final Crowding crowding;
+
+    /** By kernel, since a node's other kernels are on other loops, which may not be crowded. */
     private final Map<Integer, Offer> offers = new HashMap<>();
 
-    /** For each node whose last packet came through a funnel, which one. */
+    /** For each kernel whose last packet came through a funnel, which one. */
     private final Map<Integer, Integer> cameBy = new HashMap<>();
 
     private final List<Relayed> gathered = new ArrayList<>();
@@ -60,10 +62,10 @@ public final class Funnels {
 
     /** As {@link Channels#send}, but a link's packet goes through a funnel if there is one. */
     boolean send(int node, Lane lane, PeerMessage message, boolean isAwaited) {
-        if (message instanceof LinkPacket) {
-            Offer offer = offers.get(node);
-            boolean isInward = offer != null && loop.steadyMillis() < offer.untilMillis;
-            Integer funnel = offer != null && isInward ? Integer.valueOf(offer.funnel) : cameBy.get(node);
+        if (message instanceof LinkPacket link) {
+            Offer offer = offers.get(link.group());
+            boolean isInward = offer != null && offer.node == node && loop.steadyMillis() < offer.untilMillis;
+            Integer funnel = offer != null && isInward ? Integer.valueOf(offer.funnel) : cameBy.get(link.group());
             if (funnel != null && (isInward || crowding.isFunnel(funnel)) && channels.isPrompt(funnel, lane)) {
                 Relayed relayed = new Relayed(self.id(), node, isInward, lane, message.encode());
                 return channels.send(funnel, lane, relayed, isAwaited);
@@ -72,24 +74,24 @@ public final class Funnels {
         return channels.send(node, lane, message, isAwaited);
     }
 
-    /** Goes direct to a node from now on. Returns whether it did not before. */
-    boolean bypass(int node) {
-        boolean wasOffered = offers.remove(node) != null;
-        return cameBy.remove(node) != null || wasOffered;
+    /** Goes direct to a kernel from now on. Returns whether it did not before. */
+    boolean bypass(int group) {
+        boolean wasOffered = offers.remove(group) != null;
+        return cameBy.remove(group) != null || wasOffered;
     }
 
     public void offered(int node, PeerMessage.Funnel offer) {
-        offers.put(node, new Offer(offer.node(), loop.steadyMillis() + OFFER_MILLIS));
+        offers.put(offer.group(), new Offer(node, offer.node(), loop.steadyMillis() + OFFER_MILLIS));
     }
 
     /** Notes the way by which a packet for one of this loop's kernels came. */
-    public void heard(Sender sender) {
+    public void heard(Sender sender, LinkPacket link) {
         if (sender instanceof Beyond beyond) {
-            cameBy.put(beyond.node, beyond.funnel.node());
-        } else if (cameBy.containsKey(sender.node())) {
-            bypass(sender.node());
+            cameBy.put(link.from(), beyond.funnel.node());
+        } else if (cameBy.containsKey(link.from())) {
+            bypass(link.from());
         }
-        crowding.count(sender);
+        crowding.count(sender, link);
     }
 
     /** Passes a message on, or opens it for {@code arrivals} if it is for this node. */

@@ -67,8 +67,8 @@ public sealed interface PeerMessage {
     /** Agrees to {@link Enlist}, for the next second. */
     record Enlisted() implements PeerMessage {}
 
-    /** Asks that links' packets for the sender go through this node for a while. */
-    record Funnel(int node) implements PeerMessage {}
+    /** Asks that links' packets for one of the sender's kernels go through this node for a while. */
+    record Funnel(int group, int node) implements PeerMessage {}
 
     /**
      * A message between two nodes, on its way to or from the funnel between them.
@@ -121,7 +121,7 @@ public sealed interface PeerMessage {
             case Lossy _ -> out.tag(6);
             case Enlist(int packetsPerSecond) -> out.tag(20).number(packetsPerSecond);
             case Enlisted _ -> out.tag(21);
-            case Funnel(int node) -> out.tag(22).number(node);
+            case Funnel(int group, int node) -> out.tag(22).number(group).number(node);
             case Relayed relayed -> {
                 out.tag(Tags.RELAYED).number(relayed.from).number(relayed.to).flag(relayed.isInward);
                 out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
@@ -185,7 +185,7 @@ public sealed interface PeerMessage {
             case 13 -> new Counted(in.number(), in.number());
             case 20 -> new Enlist(in.count());
             case 21 -> new Enlisted();
-            case 22 -> new Funnel(in.count());
+            case 22 -> new Funnel(in.count(), in.count());
             case Tags.RELAYED ->
                 new Relayed(in.count(), in.count(), in.flag(), in.flag() ? Lane.COPIES : Lane.LINKS, in.bytes());
             default -> throw Decoder.unknown("message between nodes", tag);

@@ -205,7 +205,7 @@ public final class Routes {
 
     private void ask(Route route) {
         long silentMillis = silentMillis(route);
-        route.mayHaveLostPackets |= funnels.bypass(route.node);
+        route.mayHaveLostPackets |= funnels.bypass(route.group);
         Seat seat = self.charter().seat(route.group);
         List<Integer> asked;
         if (silentMillis < ASK_ALL_AFTER_MILLIS) {

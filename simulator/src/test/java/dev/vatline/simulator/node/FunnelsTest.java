@@ -9,27 +9,39 @@ import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seventeen kernels call kernel 0, which east-0 leads. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class FunnelsTest {
     private static final String HOT = "east-0";
 
-    private final World world = World.plan()
-            .nodesPerRegion(6)
-            .tuning(Tuning.DEFAULT.with(new Crowding.Threshold(300, 10)))
-            .start();
+    private final World world;
     private final Set<String> talkers = new TreeSet<>();
     private final List<Throwable> failures = new ArrayList<>();
     private Duration gap = Duration.ofMillis(25);
     private long open;
     private long worstNanos;
     private boolean isStopped;
+
+    FunnelsTest(int kernelsPerNode) {
+        world = World.plan()
+                .nodesPerRegion(6)
+                .kernelsPerNode(kernelsPerNode)
+                .tuning(Tuning.DEFAULT.with(new Crowding.Threshold(300, 10)))
+                .start();
+    }
 
     @BeforeEach
     void crowd() {
@@ -41,7 +53,7 @@ class FunnelsTest {
             }
         });
         List<Runnable> streams = new ArrayList<>();
-        for (int kernel : world.kernelIds().subList(1, 18)) {
+        for (int kernel : senders()) {
             String region = world.leaderOf(kernel).host().region();
             Client client = world.clientProcess("load-" + kernel, region, options -> options.onKernel(kernel))
                     .client();
@@ -102,6 +114,14 @@ class FunnelsTest {
 
         assertThat(watch(Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(2));
         assertThat(watch(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(100));
+    }
+
+    /** The last kernel of each other node. */
+    private Collection<Integer> senders() {
+        Map<String, Integer> byNode = new TreeMap<>();
+        world.kernelIds().forEach(kernel -> byNode.put(world.leaderOf(kernel).name(), kernel));
+        byNode.remove(HOT);
+        return byNode.values();
     }
 
     /** Notes who exchanges links' packets with the crowded node, and returns the time of the slowest call. */
