@@ -1,20 +1,27 @@
 # Mutation testing of the kernel
 
 Random runs that pass say little until we know what they would have noticed. We ran PIT with its default mutators over
-the kernel's tests, with 300 of the 2,000 seeds, so the figures understate what the whole suite finds. A mutant that hangs
-or exhausts memory counts as caught. The packages `store`, `frame`, `session`, `turn` and `bytes` were not mutated, nor
-was the class that schedules the kernel's work.
+the whole kernel, against the kernel module's own tests, with 300 of the 2,000 seeds. The tests on whole clusters do not run,
+so the figures understate what the suite finds. A mutant that hangs or exhausts memory counts as caught: 146 did.
 
-| Package | Random runs alone | With better programs and focused tests |
-|---|---|---|
-| `order` | 631 of 806 | 741 of 816 |
-| `link` | 212 of 277 | 260 of 277 |
-| `vat` | not run | 838 of 915 |
-| Together | 843 of 1,083 (78%) | 1,839 of 2,008 (92%) |
+| Package | Caught | | Package | Caught |
+|---|---|---|---|---|
+| `order` | 893 of 1,020 | | `examine` | 136 of 144 |
+| `link` | 269 of 328 | | `bytes` | 115 of 122 |
+| `vat` | 942 of 1,128 | | `turn` | 88 of 89 |
+| `store` | 213 of 246 | | `session` | 42 of 42 |
+| `frame` | 139 of 143 | | `Machine` and its records | 111 of 126 |
 
-The first attempt had 600 seeds, a few long runs and a heap of 1 GiB, and reported nothing in six minutes. A mutant that
-survives costs the whole suite, so the suite must be short. The two runs above took 10 and 17 minutes on six threads of a
-busy machine.
+That is 2,948 of 3,388, or 87%. The run took 25 minutes on eight threads of a busy machine. A mutant that survives costs the whole
+suite, so the suite must be short: the first attempt had 600 seeds and a few long runs, and reported nothing in six minutes.
+
+## A figure that was too good
+
+Earlier runs, over `order`, `link` and `vat` alone, gave 78% with random runs and 92% with focused tests. Those packages now have 85%. They
+have gained about 470 mutants, many of them in scheduling that only whole clusters test. But the old method was also flawed. PIT counts a
+mutant as caught when a memory pool is 90% full, and with a small heap and the serial collector, garbage filled it. One heavy test did so
+by itself, and a run that included it logged over 340 such catches before we stopped it. Without that test, 36 of 719 mutants still
+ended that way, among them some that change nothing. With G1 and a larger heap and code cache, 6 of 3,388 do. We do not know how many of the 92% were such.
 
 ## What the survivors showed
 
@@ -29,14 +36,30 @@ busy machine.
 
 The second run showed more: a wait for a cut that is made before the cut, a cut that carries through resolution, a full
 link, a client that answers with a reference that it does not hold, and a result that is too large after its call has
-run. Each has a test now. The table is from before those. A third run, over only five of the classes that had these gaps, caught 213
-of 218 mutants.
+run. Each has a test now.
+
+The outer packages, and a fresh look at the inner ones, showed these.
+
+| Gap | Why it was missed | Closed by |
+|---|---|---|
+| The count of promise entries could be zero, and a recount could read no rows | Every test demanded that they find nothing | Exact counts, and a recount of rows with some missing |
+| Refusals, bounds and sizes in the decoders | Kernels only read what kernels wrote | Every message whole, cut short and misleading. The test of sizes found [a bug](bugs-found-by-simulation.md#by-writing-tests-for-mutants) |
+| The cache's bounds, rosters, and more alarms than fit in memory | They change no answer in a small run | Each structure against a plain collection |
+| Budgets, lazy commits, and time when the clock goes back | The rig's driver is forgiving | A test that is the driver |
+| What an operator reads and breaks | Tested only on whole clusters | Pages over made-up rows, and facts from real ones |
+| A client's windows, and a connection that is displaced | The rig's clients always read and answer | A client that does neither |
+| A result that is too large could keep its references | The large values had none | They have one |
 
 ## What still survives
 
-- Boundaries of tuning constants, and shortcuts that change only cost, such as pruning a fence early.
-- Code for frames that name nothing, which sound kernels never send. The fuzzers are aimed at that.
-- A crowded link, a displaced connection, and a promise that a client makes and resolves at once. The whole-cluster tests
-  are aimed at these, and PIT does not run them.
-- A few that we have not explained: a settled promise adding its own name to `via`, the report that a parked frame has
-  passed (a later acknowledgment seems to cover it), and the order of a paced object's continuations and calls.
+| Mutants | Where |
+|---|---|
+| 118 | A boundary moved by one, mostly of a tuning constant |
+| 152 | Pacing, crowding, windows and scheduling. The floods on whole clusters are aimed at these, but we have not shown that they catch them |
+| 27 | Caches, hashes and buffers, where a mutant changes only the cost |
+| 143 | The rest, which were read and not all explained |
+
+The rest include shortcuts that change only cost, the recount's rarer complaints, and guards that another guard covers. One is the wait of a
+settled entry for its close, which [the wait for its splice](splices.md) seems to have made needless. It stays, since we have argued that and not proved it.
+At least one is a real gap: the fence on weight that the home may not have counted yet. Another, a watch that is answered ahead of a
+draining place's calls, has had a test since this run.

@@ -8,6 +8,8 @@ import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Network;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Outcome;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -119,6 +121,20 @@ class SpliceTest {
         script.settle();
 
         assertThat(script.seen).isEqualTo(numbered("m", 2));
+    }
+
+    @Test
+    void aWatchThatMeetsADrainingPlaceIsAnsweredBehindItsCalls() {
+        script.on("later", play -> play.await(play.argument(0), value("call 100", play.argument(0))));
+        numbered("m", 100).forEach(text -> client.tell(promise, text));
+        script.settle();
+        script.rig.network.freeze(0, 2, 1000);
+        client.send(
+                new Act.Resolve(made.resolver(), new Outcome.Reference(cy)),
+                new Act.Send(ann, value("later", promise), Names.NONE));
+        script.settle();
+
+        assertThat(script.seen).isEqualTo(numbered("m", 101));
     }
 
     private void tell(long target, String text, long... references) {
