@@ -19,15 +19,10 @@ class RegistryTest {
 
     @Test
     void anUpgradeThatCannotBeSentToEveryKernelIsAbandoned() {
-        bench.ask(HOST, "release", "app", Jars.compile("class App extends Durable<Void> {}"), FrontDesk.Intent.DEPLOY);
+        release("class App extends Durable<Void> {}", FrontDesk.Intent.DEPLOY);
         bench.call(HOST, "subscribe", "app", 1);
         bench.call(HOST, "subscribe", "app", 2);
-        Turn upgrading = bench.call(
-                HOST,
-                "release",
-                "app",
-                Jars.compile("class App extends Durable<Void> { int added; }"),
-                FrontDesk.Intent.UPGRADE);
+        Turn upgrading = release("class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE);
         Act.Await staged = Bench.acts(upgrading, Act.Await.class).getFirst();
         bench.settle(staged.promises()[0], Outcome.Data.NOTHING);
         bench.settle(staged.promises()[1], new Outcome.Failure(Outcome.Certainty.NOT_RUN, "ConnectionCut", "", ""));
@@ -44,5 +39,15 @@ class RegistryTest {
     void aKernelNeverSwitchesToAJarThatItLacks() {
         assertThatThrownBy(() -> bench.ask(HOST, "install", "app", "digest", null, List.of(), List.of()))
                 .hasMessageContaining("NoSuchProgram");
+    }
+
+    /** Sends a jar and lets its loading end. Returns the turn that then releases it. */
+    private Turn release(String source, FrontDesk.Intent intent) {
+        Turn loading = bench.call(HOST, "release", "app", Jars.compile(source), intent);
+        List<Act.Await> steps = Bench.acts(loading, Act.Await.class);
+        bench.settle(steps.getLast().promises()[0], Outcome.Data.NOTHING);
+        Turn releasing = bench.resume(steps.get(steps.size() - 2));
+        bench.resume(steps.getLast());
+        return releasing;
     }
 }
