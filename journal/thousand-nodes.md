@@ -23,6 +23,8 @@ buffer or RocksDB in these figures, and no load at the peak rate. Each cell is t
 link costs no packet. The directory's load is flat, and its busiest kernel does 1.6 times the mean. Memory grows with
 connections, by about 2.3 KiB for each between 30 and 1,002 nodes.
 
+A later run of 1,002 nodes, after changes to links and logs, gave the same idle packets and directory turns, 323 connections after the calls, and a heap of 1,165 KiB.
+
 **What does grow.** The leading keeper of the cluster's charter hears a check-in from every node every three seconds. At 1,002
 nodes it has 1,068 connections and sends 370 packets a second, fourteen times the mean. That is in proportion to its links,
 but it is nearly one more peak load of packets on one node, so look there first if one machine sets the tail at scale.
