@@ -33,9 +33,12 @@ final class Costs {
         readings.add(CompletableFuture.supplyAsync(inspector::health, Thread::startVirtualThread));
     }
 
-    /** Nothing, unless this generator made readings. */
+    /** Nothing, unless this generator made readings and the cluster answered both. The run's verdict needs none. */
     List<Figure> figures(int nodeCount) {
-        if (readings.isEmpty()) {
+        if (readings.isEmpty()
+                || readings.stream()
+                        .anyMatch(reading ->
+                                reading.handle((_, failure) -> failure != null).join())) {
             return List.of();
         }
         List<Readings> nodes = new ArrayList<>();
