@@ -20,6 +20,9 @@ That covers a receiver that is behind. A sender can be too: its answers queue be
 unread answers also runs up a debt. A paced object's continuations used to wait with its calls, which here would hold up the very work that
 ends the overload. They now wait only once one of them has sent.
 
+Clients were first held in their sockets for this too, and got 41% of the capacity: a client's acknowledgments waited behind its own requests, so
+its results stopped. Now only its receipts wait, and they come a few hundred at a time, or it would send 36,000 more calls at once.
+
 ## Bystanders
 
 | Beside | Found | Change |
@@ -28,7 +31,10 @@ ends the overload. They now wait only once one of them has sent.
 | 100 vats that burst at once | A debt comes after a turn, so each put 512 KiB in the outbox first. | A vat's row keeps its habits, and a likely burster waits before its turn. |
 | One client that sends 56 MiB | It was slowed by late receipts, but had 8 MiB of grace on top of the link's 6. | Its packets wait in its socket. A link is crowded at 4 MiB, which costs a flood between regions a third of its speed. |
 | Large answers | They made no debt at all. | They count as a burst. |
-| A vat that saves many rows | It filled the overlay, which stops the whole kernel. | Heavy vats wait when it is half full. |
+| The same chain, after that | Still 58 ms more at the median: a call waited for one turn in each of twelve rounds of the loops. | After a slow turn only brief vats run, until their batch commits. The chain takes a seventh longer. |
+| A vat that saves many rows | The guess was a full overlay, which stops the whole kernel. | Heavy vats wait when it is half full. That left p99 at 338 ms. |
+| The same | The first scan after each checkpoint sorted the whole overlay. | A space that is scanned stays in order in the next layer: 132 to 164 ms. |
+| A hot object | 4 MiB of small calls take far longer to read than 4 MiB of large ones. | Frames count for more than their bytes: from 200 and 257 ms to between 140 and 173, and the flood takes a fifth longer. |
 
 Habits were first kept in memory only. The test that a kernel does the same whether or not it has cached its rows caught that at once. And
 at first one slice earned trust, so a hundred new vats were all trusted on the strength of their constructors.

@@ -1,6 +1,6 @@
 package dev.vatline.bench.hog;
 
-/** The ways to take too much. Each is described in the manual's page on limits. */
+/** The ways to take too much. Each is described in the manual's page on performance. */
 public enum Kind {
     HOT,
     BURST,

@@ -106,8 +106,12 @@ public final class SurgeBench {
         Latencies after = offer(capacity * CALM_SHARE, after(phase));
         awaitAnswers();
 
+        // On a shared machine the two can differ widely, and a share means little unless they agree.
+        double capacityAfter = saturate(phase);
+
         Figures figures = new Figures()
                 .put("capacity_calls_per_s", capacity * Gun.VOLLEY_CALLS)
+                .put("capacity_after_calls_per_s", capacityAfter * Gun.VOLLEY_CALLS)
                 .put(
                         "goodput_share",
                         shares.stream().mapToDouble(share -> share).sum() / shares.size())
