@@ -143,7 +143,7 @@ final class Member {
         snapshots.tick(consensus.term());
         store.tick();
         scrub.tick();
-        floor.tick(isStranded(), this::newGate, context.wishes().members());
+        floor.tick(isStranded(), this::newGate, context.wishes());
         if (term != null) {
             term.tick();
         }

@@ -20,6 +20,7 @@ import dev.vatline.log.store.Mark;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -111,6 +112,11 @@ final class OpenReplica implements Replica {
     @Override
     public void setMembers(List<Integer> members) {
         context.wishes().setMembers(members);
+    }
+
+    @Override
+    public void setRemoved(Set<Integer> members) {
+        context.wishes().setRemoved(members);
     }
 
     @Override
@@ -283,7 +289,7 @@ final class OpenReplica implements Replica {
         if (phase instanceof Serving(Member member)) {
             member.tick();
         } else if (phase instanceof Waiting waiting) {
-            waiting.gate().ask(context.wishes().members());
+            waiting.gate().ask(context.wishes());
             if (waiting.gate().isOpen()) {
                 pass(waiting);
             }

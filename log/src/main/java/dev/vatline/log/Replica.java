@@ -6,6 +6,7 @@ import dev.vatline.log.raft.Peers;
 import dev.vatline.log.raft.Wishes;
 import dev.vatline.platform.Loop;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -70,6 +71,12 @@ public interface Replica {
      * adds a learner, lets it catch up, promotes it and removes the others. A replica at the gate also asks these.
      */
     void setMembers(List<Integer> members);
+
+    /**
+     * States which members have left every group by a change that has committed. The gate then does not wait for them as
+     * former voters. This must not be newer than what {@link #setMembers} was given.
+     */
+    void setRemoved(Set<Integer> members);
 
     /** Whenever this replica leads, it hands over to this member once that has kept up for a while. */
     void setPreferredLeader(int member);

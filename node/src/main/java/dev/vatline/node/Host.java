@@ -83,8 +83,9 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         return new PeerMessage.Leader(group, isReady ? leader : ClusterMap.NOBODY, replica.term());
     }
 
-    void follow(Seat seat) {
+    void follow(Seat seat, Set<Integer> removed) {
         replica.setMembers(seat.replicas());
+        replica.setRemoved(removed);
         replica.setPreferredLeader(seat.replicas().getFirst());
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one loop's replicas the same as those that the charter gives it. */
@@ -61,10 +63,15 @@ final class Hosts {
                 retire(host, Host::close);
             }
         }
-        for (Seat seat : node.self.charter().seats()) {
+        Charter charter = node.self.charter();
+        Set<Integer> removed = charter.map().nodes().stream()
+                .filter(member -> member.standing() == ClusterMap.Standing.REMOVED)
+                .map(ClusterMap.Member::id)
+                .collect(Collectors.toUnmodifiableSet());
+        for (Seat seat : charter.seats()) {
             if (isOurs(seat) && !closing.contains(seat.kernel())) {
                 hosts.computeIfAbsent(seat.kernel(), group -> new Host(node, shard, group, seeds.nextLong()))
-                        .follow(seat);
+                        .follow(seat, removed);
             }
         }
     }

@@ -2,7 +2,6 @@ package dev.vatline.log.raft;
 
 import dev.vatline.log.file.Position;
 import dev.vatline.log.raft.Message.Answer;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +45,14 @@ public final class Floor {
     }
 
     /** A replica is stranded while it is below the floor and has no leader. */
-    public void tick(boolean isStranded, Supplier<Gate> newGate, List<Integer> wanted) {
+    public void tick(boolean isStranded, Supplier<Gate> newGate, Wishes wishes) {
         strandedTicks = isStranded ? Math.min(strandedTicks + 1, PATIENCE_TICKS) : 0;
         if (strandedTicks < PATIENCE_TICKS) {
             again = null;
             return;
         }
         again = again == null ? newGate.get() : again;
-        again.ask(wanted);
+        again.ask(wishes);
     }
 
     public void receive(int member, Answer answer) {

@@ -29,6 +29,7 @@ public final class Gate {
     private final NavigableMap<Integer, Answer> answers = new TreeMap<>();
     private final NavigableSet<Integer> strangers = new TreeSet<>();
     private List<Integer> wanted = List.of();
+    private Set<Integer> removed = Set.of();
 
     /** @param own what this replica has, with a nonce that it has never used */
     public Gate(int self, Answer own, Peers peers) {
@@ -38,8 +39,9 @@ public final class Gate {
     }
 
     /** Asks the voters, and any others who may know that the voters have changed. */
-    public void ask(List<Integer> wantedMembers) {
-        wanted = wantedMembers;
+    public void ask(Wishes wishes) {
+        wanted = wishes.members();
+        removed = wishes.removed();
         NavigableSet<Integer> asked = new TreeSet<>(required());
         asked.addAll(wanted);
         asked.addAll(strangers);
@@ -117,15 +119,19 @@ public final class Gate {
 
     /**
      * A change of members that this replica has not seen may yet be undone, so then the old voters count too. And the
-     * group may have left all of these behind, so unless a leader has answered, so do those that the node names.
+     * group may have left all of these behind, so unless a leader has answered, so do those that the node names. They
+     * stand in for an old voter that has been removed, since the change that took it out is known to have committed.
      */
     private Set<Integer> required() {
         Answer best = best();
         Set<Integer> required = new TreeSet<>(best.members().voters());
+        boolean isLeaderless = everyone().noneMatch(Answer::isLeader);
         if (best.members().index() != own.members().index()) {
-            required.addAll(best.settledVoters());
+            best.settledVoters().stream()
+                    .filter(member -> !isLeaderless || !removed.contains(member))
+                    .forEach(required::add);
         }
-        if (everyone().noneMatch(Answer::isLeader)) {
+        if (isLeaderless) {
             required.addAll(wanted);
         }
         required.remove(self);

@@ -2,10 +2,12 @@ package dev.vatline.log.raft;
 
 import dev.vatline.log.Replica;
 import java.util.List;
+import java.util.Set;
 
 /** What a node has asked of its replica. It lasts across leaderships and openings of the disk. */
 public final class Wishes {
     private List<Integer> members = List.of();
+    private Set<Integer> removed = Set.of();
     private int preferredLeader = Replica.NOBODY;
     private boolean isRetiring;
 
@@ -16,6 +18,14 @@ public final class Wishes {
 
     public void setMembers(List<Integer> members) {
         this.members = List.copyOf(members);
+    }
+
+    Set<Integer> removed() {
+        return removed;
+    }
+
+    public void setRemoved(Set<Integer> members) {
+        removed = Set.copyOf(members);
     }
 
     public int preferredLeader() {

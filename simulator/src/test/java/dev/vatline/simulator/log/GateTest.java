@@ -6,6 +6,8 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class GateTest {
@@ -123,6 +125,27 @@ final class GateTest {
         assertThat(group.leader()).isNull();
         group.machine(3).start();
         group.machine(4).start();
+        group.checkEveryReplica();
+    }
+
+    /** Only the leader had recorded that the change committed, and the member that it took out never returns. */
+    @Test
+    void aDiskLostJustAfterAChangeDoesNotWaitForAMemberThatWasRemoved() {
+        Machine heir = group.machine(3);
+        heir.start();
+        group.commit(5);
+        third.kill();
+        List<Integer> members = Stream.of(first.id, third.id, heir.id).sorted().toList();
+        group.want(members);
+        group.await("the change", () -> Set.copyOf(first.status().voters()).equals(Set.copyOf(members)));
+        List.of(second, heir).forEach(Machine::kill);
+        first.destroy();
+        List.of(first, third, heir).forEach(Machine::start);
+        group.run(5000);
+        assertThat(first.status().awaited()).containsExactly(second.id);
+
+        List.of(first, third, heir).forEach(machine -> machine.replica.setRemoved(Set.of(second.id)));
+        group.commit(5);
         group.checkEveryReplica();
     }
 
