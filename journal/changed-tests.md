@@ -42,6 +42,18 @@ close, seeds 0 to 299 on bare kernels fail as follows. The last set contains bot
 
 The kernel as it was before the fix fails the present check in 78 of those seeds, with nothing taken out.
 
+A second look ran the check from before the widening beside the present one, call by call, on seeds 0 to 999.
+
+| Kernel | Late calls, old check | Present check | Only the old check |
+|---|---|---|---|
+| As it is | 1 | 0 | 1 |
+| Every splice waits for its close | 320 | 2,640 | 4 |
+| A copy does not say whose calls it follows | 0 | 167 | 0 |
+
+So the present check is much stronger, but does not contain the old one. In each of those five calls the sender had a second copy of
+a promise, and that copy followed another vat's call on it. That is the protocol's slower case, which the old check missed. On the
+kernel as it is, that case excuses 839 of 229,458 calls.
+
 ## A disk lost during the founding
 
 A founder that has not joined yet has an empty disk, and cannot be told from one that was wiped. If another disk is lost
@@ -50,9 +62,13 @@ founding, commits, and destroys either of the other two. No leader may appear wh
 back and the gate is overridden, every commit must be there.
 
 The same holds for the kernels that an added node brings, and seeds 15504783 and 15506389 met it once random runs added nodes. Both stopped
-at the gate with two empty disks. The world's fault schedule now counts a founder that has not joined as the one harmed disk, as the
-log's own runs do. **That is a looser test, for a real limit**: in that window, one lost disk needs an operator. It could be closed by having
+at the gate with two empty disks. The world's fault schedule now harms no founder's disk until all three have joined. It first spared every
+disk in the cluster for that time, which was more than the limit calls for. **That is a looser test, for a real limit**: in that window, one lost disk needs an operator. It could be closed by having
 a new group commit nothing until all three founders have recorded that they joined. That has not been built.
+
+The narrower rule at once found a real bug, in 1 of 20,225 seeds that add or drain a node (31070308). A drain had ended, only the
+leader had recorded that its last change committed, and the leader lost its disk. The gate then waited for the drained node, for ever.
+The product was fixed: a voter that the map shows as removed is not awaited, and `GateTest` has the case.
 
 Seed 15606236 restarted a client whose only address was that of a node which had been drained. No client could recover from that, so in
 runs that drain, clients are given every founder's address.
@@ -66,6 +82,27 @@ limit or add a fault. These two needed thought.
 |---|---|
 | `changesOfMembershipSurviveFaults` took four layouts, a fourth seed and hastier tuning | Stricter |
 | The gateway's memory tests asked for 48 MiB, down from 300 and 150 | **Loosened, and restored.** The first no longer asked for more than the node's heap. Both pass at the old sizes |
+
+## Changes that came with the watchdog, heap limits and later acknowledgments
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `CostlyCallTest` takes any reason for 16 more calls, and gives such calls 40 ms, not 500 | The watchdog replaced the forecasts that they named. Under 40 ms a harmless call could pass too, so all were run once under 500 ms, and all were undone | **Loosened, and partly restored.** Four that end for a fixed reason name it again, under the real limit. The rest keep 40 ms, which saves 14 s |
+| `IsolationTest` lost two runaway regular expressions | Both are stopped | **Restored**, in `CostlyCallTest` |
+| Its static fields moved to `StaticsTest`, and its ordinary Java to `OrdinaryJavaTest` | A table that no code can change is now accepted, and 48 ways to share something changeable are refused. The exception for the compiler's arrays is gone, with its test | Stricter |
+| A revocation on a node that is cut off moved to `RevocationTest` | The same 20 s and 5 s. The node must also be reported | Stricter |
+| `clientsThatOutrunTheLogWaitInTheirSockets` waits for the room for bulk to run out, not all room | Clients are now held back at 1 MiB, so the old premise is never met. Neither form checked that anyone was held back | Right, and **tightened**: room must remain. That fails if clients are not held back |
+| The gateway's memory tests have a class of their own | The script and its 256 MiB heaps are the same. The other scripts get 512 MiB, which their largest value needs | As strict |
+| `LinksTest` waits four times as long for a bare acknowledgment | The product's delay changed. The test still pins it to the millisecond | As strict |
+| `FactsTest` asked only that an outbox's edges contain one | With later acknowledgments there are three | **Loosened, and restored** |
+| `WhyTest` allows a search of 200 forwarders 6 s, not 5 | It takes 5.5 s. The row now crosses regions, since one kernel leaves no such row. A walk would take 16 s | **Looser limit**, on a harder case. Not restored |
+| `BreakTest` accepts one more exception | The same refusal has a new type | As strict |
+| The overload scenarios, seed counts and fault rates | Only cases were added. A third of random runs now use funnels, and a third have an operator | Stricter |
+| Test classes run side by side, and end-to-end tests without the optimising compiler | No check changed. Those that weigh the heap run alone | As strict, but those nodes no longer run optimised code. The audit's do |
+| The audit's six faults became its `faults` setting | The same six, on the same slow path, and then overlapping ones. A full run still fails if a claim was not tried | Stricter |
+| The audit wipes a node in each region, but only one keeper of the map | Two wiped keepers are two lost disks of three | Right. The first form was outside the guarantees |
+| The audit tries a backup up to three times once a region is back | A change of leader fails a backup, as the manual says | Right |
+| In runs that drain a node, clients have every founder's address | A new process that knows only a removed node has nobody to ask | Right |
 
 ## Two tests that were missing
 

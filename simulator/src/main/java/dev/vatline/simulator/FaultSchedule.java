@@ -1,6 +1,7 @@
 package dev.vatline.simulator;
 
 import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Random faults, which overlap, until the world {@linkplain World#heal heals}. It stays within what the system promises
- * to survive: synced data is lost only where there are three replicas, and only on one node until that has caught up, and not while a new kernel is being founded.
+ * to survive: synced data is lost only where there are three replicas, only on one node until that has caught up, and not
+ * on a founder of a kernel that is still being founded.
  */
 public final class FaultSchedule {
     private static final Duration SHORTEST = Duration.ofMillis(5);
@@ -73,7 +75,7 @@ public final class FaultSchedule {
         unlessStopped(Duration.ofNanos(random.nextLong(2 * meanGap.toNanos()) + 1), () -> {
             Fault kind = pick(kinds);
             SimulatedNode node = pick(world.nodes());
-            if (node.isUp() && (!kind.losesData() || mayLoseData())) {
+            if (node.isUp() && (!kind.losesData() || mayLoseData(node))) {
                 counts.merge(kind, 1, Integer::sum);
                 inject(kind, node);
             }
@@ -81,17 +83,25 @@ public final class FaultSchedule {
         });
     }
 
-    private boolean mayLoseData() {
-        return !isDamagePending && (damaged == null || damaged.hasCaughtUp()) && !isFounding();
+    private boolean mayLoseData(SimulatedNode node) {
+        return !isDamagePending && (damaged == null || damaged.hasCaughtUp()) && !isFounding(node);
     }
 
     /** A founder of a new kernel that has not joined yet has an empty disk, which counts as one that was lost. */
-    private boolean isFounding() {
+    private boolean isFounding(SimulatedNode node) {
         List<Integer> kernels = world.kernelIds();
         while (foundedKernels < kernels.size() && replicasThatHaveJoined(foundedKernels) >= REPLICAS) {
             foundedKernels++;
         }
-        return foundedKernels < kernels.size();
+        return foundedKernels < kernels.size() && (!node.isUp() || hasUnfoundedSeat(node));
+    }
+
+    private boolean hasUnfoundedSeat(SimulatedNode node) {
+        ClusterMap map = node.charter().map();
+        return map.kernels().stream()
+                .skip(foundedKernels)
+                .flatMap(seat -> seat.holders().stream())
+                .anyMatch(holder -> map.node(holder).name().equals(node.name()));
     }
 
     private long replicasThatHaveJoined(int kernel) {
@@ -135,7 +145,7 @@ public final class FaultSchedule {
 
     private void restoreLater(SimulatedNode node, SimulatedDisk.Image image) {
         later(() -> {
-            if (isFounding()) {
+            if (isFounding(node)) {
                 restoreLater(node, image);
             } else {
                 damage(node, _ -> node.restoreDisk(image));
