@@ -63,7 +63,8 @@ back and the gate is overridden, every commit must be there.
 
 The same holds for the kernels that an added node brings, and seeds 15504783 and 15506389 met it once random runs added nodes. Both stopped
 at the gate with two empty disks. The world's fault schedule now harms no founder's disk until all three have joined. It first spared every
-disk in the cluster for that time, which was more than the limit calls for. **That is a looser test, for a real limit**: in that window, one lost disk needs an operator. It could be closed by having
+disk in the cluster for that time, which was more than the limit calls for. It also took any three replicas for the founders, and seed 32049507
+got past that during a drain, to the same shut gate. **That is a looser test, for a real limit**: in that window, one lost disk needs an operator. It could be closed by having
 a new group commit nothing until all three founders have recorded that they joined. That has not been built.
 
 The narrower rule at once found a real bug, in 1 of 20,225 seeds that add or drain a node (31070308). A drain had ended, only the

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,6 @@ public final class FaultSchedule {
     private static final Duration LONGEST = Duration.ofSeconds(15);
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(30);
     private static final long MAX_CLOCK_JUMP_MILLIS = 60_000;
-    private static final int REPLICAS = 3;
     private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
 
     private final World world;
@@ -89,27 +90,28 @@ public final class FaultSchedule {
 
     /** A founder of a new kernel that has not joined yet has an empty disk, which counts as one that was lost. */
     private boolean isFounding(SimulatedNode node) {
-        List<Integer> kernels = world.kernelIds();
-        while (foundedKernels < kernels.size() && replicasThatHaveJoined(foundedKernels) >= REPLICAS) {
+        if (!node.isUp()) {
+            return foundedKernels < world.kernelIds().size();
+        }
+        ClusterMap map = node.charter().map();
+        int kernels = map.kernels().size();
+        while (foundedKernels < kernels
+                && holders(map, foundedKernels).allMatch(holder -> hasJoined(holder, foundedKernels))) {
             foundedKernels++;
         }
-        return foundedKernels < kernels.size() && (!node.isUp() || hasUnfoundedSeat(node));
+        return IntStream.range(foundedKernels, kernels)
+                .anyMatch(kernel -> holders(map, kernel).anyMatch(node::equals));
     }
 
-    private boolean hasUnfoundedSeat(SimulatedNode node) {
-        ClusterMap map = node.charter().map();
-        return map.kernels().stream()
-                .skip(foundedKernels)
-                .flatMap(seat -> seat.holders().stream())
-                .anyMatch(holder -> map.node(holder).name().equals(node.name()));
+    private Stream<SimulatedNode> holders(ClusterMap map, int kernel) {
+        return map.kernel(kernel).holders().stream()
+                .map(holder -> world.node(map.node(holder).name()));
     }
 
-    private long replicasThatHaveJoined(int kernel) {
-        return world.nodes().stream()
-                .flatMap(node -> node.replicas().stream())
-                .filter(replica -> replica.group() == kernel)
-                .filter(replica -> replica.role() == Role.FOLLOWER || replica.role() == Role.LEADER)
-                .count();
+    private static boolean hasJoined(SimulatedNode node, int kernel) {
+        return node.replicas().stream()
+                .anyMatch(replica -> replica.group() == kernel
+                        && (replica.role() == Role.FOLLOWER || replica.role() == Role.LEADER));
     }
 
     private void inject(Fault kind, SimulatedNode node) {
