@@ -11,13 +11,14 @@ the plan, and no logging turn disturbs the races.
 
 **One set of trials, many settings.** The alternative was a separate check for each feature. But an upgrade or a drain is most likely
 to break a promise that is not its own, so every trial runs in every setting. That found the lost news of a cut, below, during a change
-of nodes. It costs about 15 minutes, so the audit stays out of the test suite, and settings can be run by name.
+of nodes. It costs about 20 minutes, so the audit stays out of the test suite, and settings can be run by name.
 
 **Two versions from one module.** Compiling the second version at run time would have hidden it from the formatter and the linter.
 Instead it is a renamed class with `@SavedAs`, and each jar leaves out the other's class. That also tests renaming.
 
-**Trips are counted, not timed.** With 300 ms between regions, a ten-hop chain took 3,374 to 3,485 ms on a machine with a load of 60.
-Eleven trips are 3,300 ms and twelve are 3,600, so the quickest of three tries decides it on a busy machine too.
+**Trips are counted, not timed.** The delay between regions is made so long that one more trip cannot hide, and the quickest of three
+tries counts. 300 ms was too little: on a machine with a load of 90, a chain took 3,681 ms, which could be eleven trips or twelve. With
+700 ms it took 7,768 to 7,861 ms at a load of about 60, where eleven trips are 7,700 and twelve are 8,400.
 
 ## What it found
 
@@ -50,3 +51,5 @@ Eleven trips are 3,300 ms and twelve are 3,600, so the quickest of three tries d
   Each such attempt now excuses one entry. And a refused `create` was expected to be "not run", which the manual does not say.
 - Wiping any one node in each region seemed safe, since each kernel keeps two replicas. But the map has a replica in each region. One
   run wiped two of those, and the map waited for `override`. Now exactly one of the three is a keeper.
+- A key that was repeated after a revocation's whole fault ran again, twice. On a busy machine that took over a minute, and the audit
+  had set keys to last 60 seconds. Now only one command comes between the two uses.

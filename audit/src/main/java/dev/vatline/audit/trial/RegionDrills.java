@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 
 /** What distance and a lost region may cost. The caller is in {@code eu}. */
 public final class RegionDrills {
-    private static final int DELAY_MILLIS = 300;
+    private static final int DELAY_MILLIS = 700;
     private static final int HOPS = 10;
     private static final int TRIES = 3;
 

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** The life of one limited token: it is used, revoked during a fault, and replaced. */
+/** The life of one limited token: it is used, takes the place of another, and is revoked during a fault. */
 public final class TokenDrill {
     /** The manual allows a node a few round trips to hear of a revocation. */
     private static final int GRACE_MILLIS = 3000;
@@ -71,10 +71,7 @@ public final class TokenDrill {
 
     /** Takes what runs the revocation under a fault, and returns with the cluster whole. */
     public void checkRevocation(Consumer<Runnable> underFault) {
-        String keyed = name + "/keyed";
-        Target target = stage.createTarget(keyed, random);
-        target.open();
-        post(token, keyed);
+        checkHolder();
         List<CompletableFuture<String>> sockets = stage.cluster.members().stream()
                 .map(node -> stage.web.openSocket(node, token))
                 .toList();
@@ -91,11 +88,18 @@ public final class TokenDrill {
         // No later restart or refill may bring it back.
         stage.unread.add(() -> verdict ->
                 stage.cluster.members().forEach(node -> refusalBy(node).judge(verdict)));
+    }
 
-        String sameHolder = post(create(name + "-next", name), keyed);
-        stage.expect(Claim.TOKEN_HOLDER, "a key, from the same holder", "{\"result\":0}", sameHolder);
-        String otherHolder = post(create(name + "-other", name + "-other"), keyed);
-        stage.expect(Claim.TOKEN_HOLDER, "a key, from another holder", "{\"result\":1}", otherHolder);
+    /** A key outlives the token that it came with. Only one command comes between its uses, since keys soon expire. */
+    private void checkHolder() {
+        String keyed = name + "/keyed";
+        stage.createTarget(keyed, random).open();
+        String old = create(name + "-old", name);
+        String stranger = create(name + "-other", name + "-other");
+        post(old, keyed);
+        stage.cluster.launcher.run("token", "revoke", name + "-old");
+        stage.expect(Claim.TOKEN_HOLDER, "a key, from the same holder", "{\"result\":0}", post(token, keyed));
+        stage.expect(Claim.TOKEN_HOLDER, "a key, from another holder", "{\"result\":1}", post(stranger, keyed));
     }
 
     /** Each node refuses the token at once, unless the command failed and named it. */
