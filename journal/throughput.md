@@ -83,6 +83,10 @@ On one core the rate was 11,000 calls a second. The JVM had chosen the serial co
 
 ## What is left
 
+In three alternating rounds one replica made 253,000 to 303,000 calls a second, against 143,000 to 203,000 before, and Pekko with no disk
+259,000 to 293,000. So it is level with that, and has not passed it. Sixteen cores give 2.6 times what four do. Four separate
+benchmarks of four cores each gave 2.5 and 3.2 times, so most of that limit is the machine's.
+
 The profile is flat. The runtime's two turns are a fifth of a call, and the kernel's handling of them another fifth. Sealing is a sixth,
 the log's thread a tenth, and the compiler 5 to 15% until about 30 s have passed. Two ideas were not built: keeping a continuation in
 its promise's row, which saves two of a call's six writes but changes every tool that reads those rows, and keeping objects in memory
