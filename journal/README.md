@@ -10,8 +10,11 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Kernel state as rows](kernel-state-as-rows.md) | Why the log holds changes to rows, and followers run no kernel |
 | [Folding](folding.md) | Taking the bookkeeping frames out of a chain |
 | [Weights](weights.md) | Counting references so that a hand-over waits for no one |
+| [What a copy follows](splices.md) | Whose calls a copy follows, the one slower splice, and an ordering bug that the argument showed |
 | [Cycles](cycles.md) | Finding promises and calls that wait for themselves, in bounded space |
 | [Overload](overload.md) | Slowing and cutting a source without dropping what was saved |
+| [Fitting the heap](heap.md) | Limits that follow from the heap, and what happens to a turn that fills it |
+| [Fairness and goodput](fairness.md) | Why goodput fell to a tenth, what delayed bystanders, and reading ahead |
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 
 ## The log
@@ -31,10 +34,12 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Transport](transport.md) | Netty's loops as the kernels' loops, and the cost of TLS |
 | [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
+| [Funnels](funnels.md) | One popular account among 600 machines |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
 | [Backup](backup.md) | One consistent cut across all kernels |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
+| [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
 
 ## Programs and clients
 
@@ -42,7 +47,9 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 |---|---|
 | [Values](values.md) | Encoding messages and fields |
 | [Directory](directory.md) | Names, kept by ordinary durable objects |
-| [Isolation](isolation.md) | An allow-list and a meter in the bytecode |
+| [Isolation](isolation.md) | Metering a program, stopping a call inside the JDK, and why forecasting its time failed |
+| [Static fields](static-fields.md) | Accepting comparators and lookup tables, and still sharing nothing changeable |
+| [Revocation](revocation.md) | What a node that is cut off does with a revoked token |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
 | [Client](client.md) | Naming results, and noticing a silent node |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
@@ -59,8 +66,12 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Chaos](chaos.md) | Faults on real processes |
 | [The audit](audit.md) | Checking the promises without reading the code, and what that found |
 | [Changed tests](changed-tests.md) | Fault tests that were changed, and whether rightly |
+| [Test time](test-time.md) | Where the suite's time went, and what two cores cannot gain |
 | [Injected faults](injected-faults.md) | Distance and loss without privileges |
 | [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |
 | [Baseline](baseline.md) | The first complete figures, and the tuning before them |
+| [Throughput](throughput.md) | What a batched call costs, and each attempt to lower it |
+| [Sizes](sizes.md) | Timing everything else at ten times its size, and making deep pipelines linear |
 | [A thousand nodes](thousand-nodes.md) | What grows with the cluster, in the simulator |
-| [Scale](scale.md) | From 9 processes to 102 real machines |
+| [600 processes on one machine](one-machine.md) | CPU and not memory is the limit: 600 compilers, all-to-all handshakes, and what did not help |
+| [Scale](scale.md) | From 9 processes to 600 real machines |

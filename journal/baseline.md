@@ -1,6 +1,6 @@
 # The baseline, and the tuning that came before it
 
-The tag `baseline` is commit `fa65619`: the first at which the demo and every test were seen to pass from a clean clone. Two
+The baseline is commit `fa65619`: the first at which the demo and every test were seen to pass from a clean clone. Two
 earlier commits were tried, `70733da` and `2c49016`, and each failed two tests.
 
 Three runs on a quiet 32-core AMD EPYC virtual machine, with syncs and TLS. Calls and Pekko had the same four cores.

@@ -1,14 +1,14 @@
-# From 9 processes to 102 machines
+# From 9 processes to 600 machines
 
-**Aim.** At the peak load for each node, far chains have a p99 within 1.15 times their floor: 506 ms. It was missed at 30 machines and
-at 102, so 600 were not tried. [Performance](../docs/performance.md#separate-machines) has the table.
+**Aim.** At the peak load for each node, far chains have a p99 within 506 ms, and near chains within 130. That holds on 30 machines and
+on 102. The one run on 600 carried the whole peak with right answers, and missed both. [Performance](../docs/performance.md#separate-machines)
+has the table. The bottlenecks follow in the order that they were met.
 
-**What held.** Nothing broke as the cluster grew. From 30 nodes to 102, p50 went from 514 ms to 517, and a node's CPU and memory stayed
-where they were. Every answer was right. A machine destroyed at peak cost the worst of 3,000 chains 1,261 ms.
+## Slow machines: where 75 ms went
 
-## Where 75 ms goes
+The first clusters, of 30 and 102 machines, had a far p50 of 514 and 517 ms and a p99 of 625 and 639.
 
-**The network's share is 44 ms.** A bare connection between two machines of one region took 2.35 ms, and a sync of an overwritten block
+**The network's share was 44 ms.** A bare connection between two machines of one region took 2.35 ms, and a sync of an overwritten block
 0.8 ms (1.44 ms when the file grows, which the log avoids). A commit needs one of each, and a chain from a client has twelve commits.
 The client's own round trip and the eleven long hops add 6 ms more. With no other load the chain's p50 was 495 ms and its p99 510, so
 the aim was out of reach on these machines before any load was added.
@@ -36,9 +36,61 @@ instead of 350 MiB.
 
 **Found on the way.** Every timer that fired scanned 65 keys of the alarms' table. The earliest alarms are now kept in memory.
 
+## The same code on quicker machines
+
+A later cluster of 30 had round trips of 1.0 ms and syncs of 0.27 ms, and the unchanged code gave a p50 of 459 and a p99 of 478. So the
+first miss was the machines'. Clusters that were started an hour apart differed again, by up to twice in the CPU of one call, so only
+rows from one cluster are compared below. Each is one run.
+
+## Collectors again, at four times the peak
+
+On 30 machines, 1,680 calls a second a node. Young pauses were 21 ms every 3 s, and each machine was about 60% busy.
+
+| | p50 | p99 | Worst |
+|---|---|---|---|
+| G1 | 469 | 521 | 596 |
+| G1, promoting at the second collection | 471 | 514 | 572 |
+| G1, pause goal 8 ms and huge pages | 473 | 539 | 1,307 |
+| ZGC | 471 | 627 | 698 |
+| ZGC, a fixed heap of 600 MiB, touched at the start | 473 | 524 | 549 |
+| Generational Shenandoah | 475 | 592 | 736 |
+| Shenandoah | 474 | 559 | 1,464 |
+
+Left to size themselves, the concurrent collectors grew to 2 GiB, and a virtual machine pays for each page that it first touches. With
+that removed, ZGC had no pauses and the same p99 as G1, which ends the guess that pauses are the tail. Early promotion was kept.
+Two other changes reduced what a collection copies: the log no longer keeps payloads that have been sent and applied, and small writes
+wait in [packed lists](throughput.md). Neither moved p99 by more than its noise.
+
+Keeping one commit under way at a time, on every kernel, cut commits to 0.36 a call and gave 474 and 512. It adds about 4 ms to every
+chain, so only [popular kernels](funnels.md) do it.
+
+## Every replica checkpointed in the same second
+
+On 102 machines at three times the peak, p99 was 750 ms. A log of slow events showed 164 of the 306 replicas ending a checkpoint within
+two seconds, with 6,748 commits of over 10 ms against the usual 200. An even load fills every log at the same pace. The three replicas of
+a kernel were always together, so no follower could stand in for a busy one. Each checkpoint now comes at a random 60 to 100% of its
+limit. The next cluster, at the same load, had a p99 of 542, and its slow chains no longer came in bursts.
+
+## Bare acknowledgments
+
+Among 600 nodes a link carries a packet every second or two, so an acknowledgment that waits 100 ms nearly always goes alone, and TCP
+acknowledges it in turn. One for less than 8 KiB now waits 400 ms. That is the most that still lets a sender ask for a new leader before
+the election ends, and the failover tests kept their limits. At 102 nodes, packets for each call went from 4.6 to 4.2.
+
+## 600 machines
+
+All 600 were serving within 20 s of being started. Creating 30,000 vats took 11 s, and linking them 15 s, with every handshake. The mean
+node used 0.29 of a core, against 0.27 among 102. What did not scale was the machine with the most popular account, which set the p99, and
+did not recover from a region being cut off. That led to [funnels](funnels.md), which were measured on 102 machines with that one node's
+load. **They have not been run on 600.**
+
+The same node also led the map and answered the benchmark's requests for status, by the accident of being first. About half of the far
+chains over 500 ms were in the two seconds after those requests. One generator now asks, where all three did.
+
 ## Not tried
 
 - Writing checkpoints on a thread of low priority, and in smaller pieces.
-- Acknowledging quiet links after seconds instead of 100 ms. That would save about one packet a call, but the node uses those
-  acknowledgments to notice a silent leader.
 - Letting the follower that completes a majority release the batch's packets, which would save half a round trip a hop.
+- Sending a batch's packets before it commits. The next kernel could not log its own work until the first had committed, so the
+  waits would still add up, unless logs could take back committed entries.
+- Moving a popular vat, or its kernel's other vats.
