@@ -69,7 +69,9 @@ a new group commit nothing until all three founders have recorded that they join
 
 The narrower rule at once found a real bug, in 1 of 20,225 seeds that add or drain a node (31070308). A drain had ended, only the
 leader had recorded that its last change committed, and the leader lost its disk. The gate then waited for the drained node, for ever.
-The product was fixed: a voter that the map shows as removed is not awaited, and `GateTest` has the case.
+The product was fixed: a voter that the map shows as removed is not awaited, and `GateTest` has the case. Seed 32209702 then showed
+the same wait after an ordinary move, for a node that had deleted its replica. So a leader now commits once more before it says that a move is
+done, which puts the change's commit on a majority's disks.
 
 Seed 15606236 restarted a client whose only address was that of a node which had been drained. No client could recover from that, so in
 runs that drain, clients are given every founder's address.
@@ -102,6 +104,9 @@ limit or add a fault. These two needed thought.
 | Test classes run side by side, and end-to-end tests without the optimising compiler | No check changed. Those that weigh the heap run alone | As strict, but those nodes no longer run optimised code. The audit's do |
 | The audit's six faults became its `faults` setting | The same six, on the same slow path, and then overlapping ones. A full run still fails if a claim was not tried | Stricter |
 | The audit wipes a node in each region, but only one keeper of the map | Two wiped keepers are two lost disks of three | Right. The first form was outside the guarantees |
+| The audit times a chain with 700 ms a trip, not 300 | It still counts eleven trips, and a busy machine's delays no longer add up to a twelfth | As strict for round trips. A stall of under 700 ms would now pass |
+| The audit repeats a key right after a revocation with no fault, not after the one under a fault | Its short-lived keys expired during the fault | Right, and narrower. Revocation under a fault is still checked |
+| `RegistryTest` plays the wait for a jar's loading | The assertions are the same | As strict |
 | The audit tries a backup up to three times once a region is back | A change of leader fails a backup, as the manual says | Right |
 | In runs that drain a node, clients have every founder's address | A new process that knows only a removed node has nobody to ask | Right |
 

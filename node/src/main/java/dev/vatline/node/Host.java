@@ -138,7 +138,14 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
             return;
         }
         if (Set.copyOf(replica.status().voters()).equals(Set.copyOf(seat.replicas()))) {
-            node.shards.getFirst().loop.execute(() -> node.steward.settled(seat));
+            Runnable report = () -> node.shards.getFirst().loop.execute(() -> node.steward.settled(seat));
+            if (driver == null) {
+                report.run();
+            } else {
+                // One more commit puts it on a majority's disks that the change committed. Until then, a gate may need
+                // the old member. The keepers get theirs by recording the report.
+                driver.confirm(report);
+            }
         }
     }
 
