@@ -56,16 +56,14 @@ kernel as it is, that case excuses 839 of 229,458 calls.
 
 ## A disk lost during the founding
 
-A founder that has not joined yet has an empty disk, and cannot be told from one that was wiped. If another disk is lost
-then, two of three are empty, and the group waits for an operator. `GateTest` cuts the third founder off at every 100 µs of the
-founding, commits, and destroys either of the other two. No leader may appear while the only copy is away. Once that copy is
-back and the gate is overridden, every commit must be there.
+A founder that has not joined yet has an empty disk, and cannot be told from one that was wiped. If another disk was lost
+then, two of three were empty, and the group waited for an operator. Seeds 15504783, 15506389 and 32049507 met this once random
+runs added nodes. The world's fault schedule was made to spare every disk during a founding, and then only the founders' disks.
+**That was a looser test, and it has been taken out again**: [the product was fixed](rejoin-gate.md#the-founding).
 
-The same holds for the kernels that an added node brings, and seeds 15504783 and 15506389 met it once random runs added nodes. Both stopped
-at the gate with two empty disks. The world's fault schedule now harms no founder's disk until all three have joined. It first spared every
-disk in the cluster for that time, which was more than the limit calls for. It also took any three replicas for the founders, and seed 32049507
-got past that during a drain, to the same shut gate. **That is a looser test, for a real limit**: in that window, one lost disk needs an operator. It could be closed by having
-a new group commit nothing until all three founders have recorded that they joined. That has not been built.
+`GateTest` used to allow an override here. It now cuts the third founder off at every 100 µs of the founding, commits if the group serves,
+and destroys either of the other two. Service must resume by itself with every commit. The log's own random runs, which spared every
+disk until the founding was over, now lose disks and restore old ones in that time. They still do not damage one.
 
 The narrower rule at once found a real bug, in 1 of 20,225 seeds that add or drain a node (31070308). A drain had ended, only the
 leader had recorded that its last change committed, and the leader lost its disk. The gate then waited for the drained node, for ever.

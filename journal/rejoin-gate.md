@@ -15,6 +15,35 @@ One step of the original design turned out to be unnecessary: forcing an electio
 replica has more than it does. The leader's stale count can commit only entries that it had when it answered, and those
 are under the replica's floor. Our feed simply backs up.
 
+## The founding
+
+Two founders could elect a leader and commit while the third, which had answered them at the gate, had written nothing.
+One lost disk then made two empty ones, and the gate stayed shut.
+
+| Option | Verdict |
+|---|---|
+| The first leader serves nothing until a marker entry is on every founder | Not built. A later leader cannot tell whether the marker reached everybody, and a checkpoint would have to remember it. |
+| The first election needs every founder, in the poll and in the vote | Chosen. The stored term is the marker, so no format or packet changes, and the rule only withholds ballots. |
+
+The poll shows that all have joined, so once any disk has a term, two empty disks are two real losses. The vote puts a term
+on every disk, so a sound founder with none proves that nothing has committed, whatever a damaged disk may hide. The gate used to
+look for entries, and so took two lost disks for a founding if the third had received none. It now looks for a term.
+An override waives the rule, for a founder that is gone for good, and these proofs with it.
+
+| Simulated, three replicas | Before | After |
+|---|---|---|
+| The log's random runs that never recover, of 10,000 with disks lost or restored during the founding | 19 | 0 |
+| Start to first commit over 200 seeds, 0.1 ms each way: median, worst | 15, 110 ms | 75, 115 ms |
+| The same at 40 ms each way | 490, 490 ms | 490, 495 ms |
+
+The median rose because the election now waits for the slowest founder. Five replicas, which only tests use, take about half a
+second longer, since withheld ballots must be asked for again.
+
+**One case is left.** A founder joins, and its log is damaged before either of the others has joined. That looks just like an old
+group with two wiped disks and a damaged one, so the gate stays shut. With damage allowed during the founding, 2 of 6,000 of
+the log's random runs met it. The file's small size could tell the two apart, but that was too frail a reason to discard a log.
+The world's fault schedule does not avoid the case.
+
 ## One way to recover
 
 A failed sync, a full disk, a damaged checkpoint and a finished snapshot all end the replica's tasks, close its files and

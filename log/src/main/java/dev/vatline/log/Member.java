@@ -92,6 +92,8 @@ final class Member {
     }
 
     void start() {
+        // Before the first poll goes out, since that tells the other founders that this one has joined.
+        noteIfRepaired();
         consensus.start();
         advance();
     }
@@ -184,6 +186,12 @@ final class Member {
     }
 
     ReplicaStatus status() {
+        if (awaitsFounders()) {
+            List<Integer> absent = candidacy.absentFounders();
+            String problem = "the group is new, and its first election waits for members " + absent
+                    + ". Overriding the gate starts it without them.";
+            return ReplicaStatus.absent(ReplicaStatus.Role.WAITING, problem, absent);
+        }
         Members members = log.membersAt(writer.commitIndex());
         boolean isWhole = !floor.isFarAbove(log.lastIndex())
                 && !floor.isAbove(synced())
@@ -213,15 +221,18 @@ final class Member {
         return floor.isAbove(synced()) && consensus.leader() == Replica.NOBODY;
     }
 
+    boolean awaitsFounders() {
+        return consensus.leader() == Replica.NOBODY
+                && !candidacy.absentFounders().isEmpty();
+    }
+
     private void advance() {
         if (scope.hasEnded()) {
             return;
         }
         changeTerm();
         writer.committed(consensus.commitIndex());
-        if (pledge().isImpaired() && !floor.isAbove(synced())) {
-            writer.setPledge(pledge().impaired(false));
-        }
+        noteIfRepaired();
         if (term == null || !term.isLeading()) {
             apply();
         }
@@ -232,6 +243,12 @@ final class Member {
             writer.flush();
             following.answer();
             writer.evictThrough(applier.appliedIndex());
+        }
+    }
+
+    private void noteIfRepaired() {
+        if (pledge().isImpaired() && !floor.isAbove(synced())) {
+            writer.setPledge(pledge().impaired(false));
         }
     }
 

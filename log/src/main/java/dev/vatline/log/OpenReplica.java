@@ -142,7 +142,7 @@ final class OpenReplica implements Replica {
             pass(waiting);
             return true;
         }
-        if (phase instanceof Serving(Member member) && member.isStranded()) {
+        if (phase instanceof Serving(Member member) && (member.isStranded() || member.awaitsFounders())) {
             LOGGER.warn(
                     "The gate of group {} was overridden: {}",
                     group(),

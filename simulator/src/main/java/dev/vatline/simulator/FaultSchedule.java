@@ -1,7 +1,5 @@
 package dev.vatline.simulator;
 
-import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
@@ -17,14 +15,11 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Random faults, which overlap, until the world {@linkplain World#heal heals}. It stays within what the system promises
- * to survive: synced data is lost only where there are three replicas, only on one node until that has caught up, and not
- * on a founder of a kernel that is still being founded.
+ * to survive: synced data is lost only where there are three replicas, and only on one node until that has caught up.
  */
 public final class FaultSchedule {
     private static final Duration SHORTEST = Duration.ofMillis(5);
@@ -40,7 +35,6 @@ public final class FaultSchedule {
     private final RandomGenerator random;
     private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
     private @Nullable SimulatedNode damaged;
-    private int foundedKernels;
     private boolean isDamagePending;
     private boolean isStopped;
 
@@ -53,7 +47,6 @@ public final class FaultSchedule {
                 .toList();
         this.meanGap = meanGap;
         this.random = world.random();
-        foundedKernels = world.kernelIds().size();
         if (!this.kinds.isEmpty()) {
             scheduleNext();
         }
@@ -76,7 +69,7 @@ public final class FaultSchedule {
         unlessStopped(Duration.ofNanos(random.nextLong(2 * meanGap.toNanos()) + 1), () -> {
             Fault kind = pick(kinds);
             SimulatedNode node = pick(world.nodes());
-            if (node.isUp() && (!kind.losesData() || mayLoseData(node))) {
+            if (node.isUp() && (!kind.losesData() || mayLoseData())) {
                 counts.merge(kind, 1, Integer::sum);
                 inject(kind, node);
             }
@@ -84,34 +77,8 @@ public final class FaultSchedule {
         });
     }
 
-    private boolean mayLoseData(SimulatedNode node) {
-        return !isDamagePending && (damaged == null || damaged.hasCaughtUp()) && !isFounding(node);
-    }
-
-    /** A founder of a new kernel that has not joined yet has an empty disk, which counts as one that was lost. */
-    private boolean isFounding(SimulatedNode node) {
-        if (!node.isUp()) {
-            return foundedKernels < world.kernelIds().size();
-        }
-        ClusterMap map = node.charter().map();
-        int kernels = map.kernels().size();
-        while (foundedKernels < kernels
-                && holders(map, foundedKernels).allMatch(holder -> hasJoined(holder, foundedKernels))) {
-            foundedKernels++;
-        }
-        return IntStream.range(foundedKernels, kernels)
-                .anyMatch(kernel -> holders(map, kernel).anyMatch(node::equals));
-    }
-
-    private Stream<SimulatedNode> holders(ClusterMap map, int kernel) {
-        return map.kernel(kernel).holders().stream()
-                .map(holder -> world.node(map.node(holder).name()));
-    }
-
-    private static boolean hasJoined(SimulatedNode node, int kernel) {
-        return node.replicas().stream()
-                .anyMatch(replica -> replica.group() == kernel
-                        && (replica.role() == Role.FOLLOWER || replica.role() == Role.LEADER));
+    private boolean mayLoseData() {
+        return !isDamagePending && (damaged == null || damaged.hasCaughtUp());
     }
 
     private void inject(Fault kind, SimulatedNode node) {
@@ -140,19 +107,9 @@ public final class FaultSchedule {
             case OLD_DISK -> {
                 SimulatedDisk.Image image = node.saveDisk();
                 isDamagePending = true;
-                restoreLater(node, image);
+                later(() -> damage(node, _ -> node.restoreDisk(image)));
             }
         }
-    }
-
-    private void restoreLater(SimulatedNode node, SimulatedDisk.Image image) {
-        later(() -> {
-            if (isFounding(node)) {
-                restoreLater(node, image);
-            } else {
-                damage(node, _ -> node.restoreDisk(image));
-            }
-        });
     }
 
     private void damage(SimulatedNode node, Consumer<SimulatedNode> harm) {

@@ -22,6 +22,7 @@ public final class Candidacy {
     private final Floor floor;
     private final Peers peers;
     private final Wishes wishes;
+    private final RollCall rollCall = new RollCall();
     private final long startNanos;
 
     private long yieldedNanos;
@@ -41,6 +42,16 @@ public final class Candidacy {
         return !isBelowFloor() && !wishes.isRetiring() && voters().contains(self);
     }
 
+    /** The founders without whom this replica cannot win the group's first election. */
+    public List<Integer> absentFounders() {
+        if (writer.log().last().term() > 0 || isBelowFloor() || floor.wasRemoved() || !voters().contains(self)) {
+            return List.of();
+        }
+        List<Integer> others =
+                voters().stream().filter(member -> member != self).toList();
+        return rollCall.absent(others, writer.pledge().term());
+    }
+
     /** A lone voter sends nothing to be elected. A replica far behind can believe that it is one. */
     boolean mustNotElectItself() {
         return isBelowFloor() && voters().equals(List.of(self));
@@ -48,6 +59,7 @@ public final class Candidacy {
 
     /** Whether MicroRaft should hear a message. */
     boolean admits(int member, Election message, boolean hasLeader) {
+        rollCall.heard(member, message);
         return switch (message) {
             case Canvass canvass -> {
                 if (!hasLeader) {
@@ -56,7 +68,7 @@ public final class Candidacy {
                 // Once this log is up to the floor, MicroRaft refuses the others itself.
                 yield !isBelowFloor() || !floor.isAbove(canvass.last());
             }
-            case Ballot ballot -> !(ballot.isPoll() && ballot.isGranted() && isYielding());
+            case Ballot ballot -> !ballot.isGranted() || mayCount(ballot);
             case TakeOver _ -> mayStand();
         };
     }
@@ -80,6 +92,14 @@ public final class Candidacy {
         if (isOutranked && scope.nowNanos() - yieldedNanos >= Timing.SILENCE_NANOS) {
             yieldedNanos = scope.nowNanos();
         }
+    }
+
+    /** A term shows that every founder has joined, so from then on only the vote waits for them. */
+    private boolean mayCount(Ballot ballot) {
+        return ballot.isPoll()
+                ? !isYielding()
+                        && (writer.pledge().term() > 0 || absentFounders().isEmpty())
+                : absentFounders().isEmpty();
     }
 
     private boolean isYielding() {

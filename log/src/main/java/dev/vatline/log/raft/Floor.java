@@ -18,6 +18,7 @@ public final class Floor {
     private @Nullable Gate again;
     private int strandedTicks;
     private long heardCommitIndex;
+    private boolean wasRemoved;
 
     public boolean isAbove(Position other) {
         return other.isBehind(position);
@@ -42,6 +43,12 @@ public final class Floor {
         position = Position.ORIGIN;
         committed = Position.ORIGIN;
         again = null;
+        wasRemoved = true;
+    }
+
+    /** Whether an operator has said to go on without the members that are absent. */
+    boolean wasRemoved() {
+        return wasRemoved;
     }
 
     /** A replica is stranded while it is below the floor and has no leader. */

@@ -99,11 +99,7 @@ public final class Gate {
 
     /** The best log that a voter has. A learner may have more, but nothing commits there, and it cannot lead. */
     Position floor() {
-        return best().members().voters().stream()
-                .map(this::answerOf)
-                .filter(Objects::nonNull)
-                .map(Answer::last)
-                .reduce(committed(), Position::max);
+        return voterAnswers().map(Answer::last).reduce(committed(), Position::max);
     }
 
     Position committed() {
@@ -140,11 +136,19 @@ public final class Gate {
 
     /** Whether enough disks were lost to have held a commit alone. A leader has every commit. */
     private boolean mayHaveLostCommits() {
-        boolean hasHistory = everyone()
-                .anyMatch(answer -> answer.isDamaged() || answer.last().term() > 0);
-        return hasHistory
+        return mayHaveHistory()
                 && everyone().noneMatch(Answer::isLeader)
                 && impaired().size() >= best().members().commitQuorum();
+    }
+
+    /** Every founder has a term before anything commits: see {@link RollCall}. Damage may hide one. */
+    private boolean mayHaveHistory() {
+        boolean hasNotBegun = voterAnswers().anyMatch(answer -> !answer.isImpaired() && answer.term() == 0);
+        return everyone().anyMatch(answer -> answer.term() > 0 || (answer.isDamaged() && !hasNotBegun));
+    }
+
+    private Stream<Answer> voterAnswers() {
+        return best().members().voters().stream().map(this::answerOf).filter(Objects::nonNull);
     }
 
     private List<Integer> impaired() {

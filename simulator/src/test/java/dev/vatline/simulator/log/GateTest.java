@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class GateTest {
+    private static final int FOUNDING_MICROS = 10_000;
+
     private final Group group = Group.started(1, 3, LogTuning.TINY);
     private final Machine first = group.machine(0);
     private final Machine second = group.machine(1);
@@ -149,46 +151,106 @@ final class GateTest {
         group.checkEveryReplica();
     }
 
-    /** A founder that has not joined yet has an empty disk too, so this may need an operator. It must lose nothing. */
     @Test
-    void aDiskLostBeforeEveryFounderHasJoinedLosesNoCommit() {
-        int overrides = 0;
-        for (int micros = 0; micros < 6000; micros += 100) {
-            for (int victim = 0; victim < 2; victim++) {
-                Group young = new Group(micros, 3, 3, LogTuning.TINY);
-                young.machines.forEach(Machine::start);
-                young.timeline.runUntil(micros * 1000L);
-                young.isolate(2);
-                young.run(3000);
-                if (young.leader() != null) {
+    void aDiskLostAtAnyMomentOfTheFoundingNeedsNoOperatorAndLosesNoCommit() {
+        int served = 0;
+        int runs = 0;
+        for (int micros = 0; micros < FOUNDING_MICROS; micros += 100) {
+            for (int victim = 0; victim < 2; victim++, runs++) {
+                Group young = foundedWithThirdCutOffAt(micros);
+                boolean hasServed = young.leader() != null;
+                if (hasServed) {
                     young.commit(5);
-                    overrides += recoverFromTheLossOf(young, victim) ? 1 : 0;
+                    served++;
                 }
+                Machine survivor = young.machine(1 - victim);
+                survivor.kill();
+                young.machine(victim).destroy();
+                young.blocked.clear();
+                young.machine(victim).start();
+                young.run(10_000);
+                assertThat(young.leader()).as("a leader without the only copy").isNull();
+                survivor.start();
+                young.awaitHealth();
+                young.checkEveryReplica();
             }
         }
-        assertThat(overrides).as("runs that met two empty disks").isPositive();
+        assertThat(served).as("runs that committed without the third").isBetween(1, runs - 1);
     }
 
-    /** Returns whether it took an override. The ledger accepts no loss either way. */
-    private static boolean recoverFromTheLossOf(Group young, int victim) {
-        Machine survivor = young.machine(1 - victim);
-        survivor.kill();
-        young.machine(victim).destroy();
-        young.blocked.clear();
-        young.machine(victim).start();
-        young.run(10_000);
-        assertThat(young.leader()).as("a leader without the only copy").isNull();
-        survivor.start();
-        young.run(10_000);
-        boolean needsOperator = young.leader() == null;
-        if (needsOperator) {
-            young.machines.forEach(machine -> {
-                var _ = machine.replica.overrideGate();
-            });
+    @Test
+    void twoDisksLostAfterTheFirstCommitAreNotTakenForAFounding() {
+        for (int micros = 0; micros < FOUNDING_MICROS; micros += 100) {
+            Group young = foundedWithThirdCutOffAt(micros);
+            if (young.leader() != null) {
+                young.commit(1);
+                List<Machine> lost = young.machines.subList(0, 2);
+                lost.forEach(Machine::destroy);
+                young.blocked.clear();
+                lost.forEach(Machine::start);
+                young.run(3000);
+                assertThat(young.machine(0).status().problem()).contains("members [0, 1] of [0, 1, 2] have empty");
+                assertThat(young.leader()).isNull();
+            }
         }
-        young.awaitHealth();
-        young.checkEveryReplica();
-        return needsOperator;
+    }
+
+    @Test
+    void damageBesideAFounderThatHasNotJoinedNeedsNoOperator() {
+        int noticed = 0;
+        for (int seed = 0; seed < 20; seed++) {
+            Group young = foundedWithoutThirdJoining(seed);
+            Machine victim = young.machine(1);
+            victim.losePower();
+            victim.disk.corrupt();
+            young.machine(0).kill();
+            victim.start();
+            young.run(1000);
+            noticed += victim.status().problem().contains("log") ? 1 : 0;
+            young.machine(0).start();
+            young.blocked.clear();
+            young.awaitHealth();
+            young.checkEveryReplica();
+        }
+        assertThat(noticed)
+                .as("runs whose damage was not taken for a torn write")
+                .isPositive();
+    }
+
+    @Test
+    void anOverrideStartsANewGroupWithoutAFounderThatIsGone() {
+        Group young = foundedWithoutThirdJoining(1);
+        young.machine(2).destroy();
+        assertThat(young.leader()).isNull();
+        assertThat(young.machine(1).status().awaited()).containsExactly(2);
+        assertThat(young.machine(1).replica.overrideGate()).isTrue();
+        young.commit(5);
+    }
+
+    private static Group foundedWithThirdCutOffAt(int micros) {
+        Group young = new Group(micros, 3, 3, LogTuning.TINY);
+        young.machines.forEach(Machine::start);
+        young.timeline.runUntil(micros * 1000L);
+        young.isolate(2);
+        young.run(3000);
+        return young;
+    }
+
+    /** The third answers the others, so they pass the gate. It never hears the first's answer, so it does not. */
+    private static Group foundedWithoutThirdJoining(long seed) {
+        Group young = new Group(seed, 3, 3, LogTuning.TINY);
+        young.machine(0).start();
+        young.machine(2).start();
+        young.run(1000);
+        young.machine(2).kill();
+        young.machine(1).start();
+        young.run(1000);
+        young.blocked.add(List.of(0, 2));
+        young.machine(2).start();
+        young.run(3000);
+        assertThat(young.machine(0).status().problem()).contains("first election waits for members [2]");
+        assertThat(young.machine(1).status().problem()).contains("first election waits for members [2]");
+        return young;
     }
 
     private void commitWithoutThird() {

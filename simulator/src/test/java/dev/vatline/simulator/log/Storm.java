@@ -19,7 +19,7 @@ final class Storm {
     /** The one machine whose disk has been harmed, until it is known to be whole again. */
     private Machine harmed;
 
-    /** Until every founder has taken part, harm to one disk could leave two that are empty. */
+    /** Until then a disk may be lost or old, but not damaged: damage beside two empty disks needs an operator. */
     private boolean isFounded;
 
     Storm(long seed) {
@@ -109,12 +109,12 @@ final class Storm {
     }
 
     private void harm(Machine machine) {
-        if (harmed != null || !isFounded || group.founders.size() == 1) {
+        if (harmed != null || group.founders.size() == 1) {
             return;
         }
         harmed = machine;
         SimulatedDisk.Image image = images.get(machine.id);
-        switch (random.nextInt(4)) {
+        switch (isFounded ? random.nextInt(4) : random.nextBoolean() ? 0 : 3) {
             case 0 -> restartSoon(machine, machine::destroy);
             case 1 -> machine.disk.corrupt();
             case 2 ->
