@@ -65,7 +65,7 @@ runs added nodes. The world's fault schedule was made to spare every disk during
 and destroys either of the other two. Service must resume by itself with every commit. The log's own random runs, which spared every
 disk until the founding was over, now lose disks and restore old ones in that time. They still do not damage one.
 
-The narrower rule at once found a real bug, in 1 of 20,225 seeds that add or drain a node (31070308). A drain had ended, only the
+Sparing only the founders had at once found another bug, in 1 of 20,225 seeds that add or drain a node (31070308). A drain had ended, only the
 leader had recorded that its last change committed, and the leader lost its disk. The gate then waited for the drained node, for ever.
 The product was fixed: a voter that the map shows as removed is not awaited, and `GateTest` has the case. Seed 32209702 then showed
 the same wait after an ordinary move, for a node that had deleted its replica. So a leader now commits once more before it says that a move is
@@ -103,8 +103,11 @@ limit or add a fault. These two needed thought.
 | The audit's six faults became its `faults` setting | The same six, on the same slow path, and then overlapping ones. A full run still fails if a claim was not tried | Stricter |
 | The audit wipes a node in each region, but only one keeper of the map | Two wiped keepers are two lost disks of three | Right. The first form was outside the guarantees |
 | The audit times a chain with 700 ms a trip, not 300 | It still counts eleven trips, and a busy machine's delays no longer add up to a twelfth | As strict for round trips. A stall of under 700 ms would now pass |
-| The audit repeats a key right after a revocation with no fault, not after the one under a fault | Its short-lived keys expired during the fault | Right, and narrower. Revocation under a fault is still checked |
+| The audit repeats a key right after a revocation with no fault, not after the one under a fault | Its keys last 60 s, and the uses were over a minute apart. Expiry is likely, but was not shown | Right, and narrower. Revocation under a fault is still checked |
 | `RegistryTest` plays the wait for a jar's loading | The assertions are the same | As strict |
+| The audit excuses one listed failure for each abandoned POST | The manual lists such a call as unobserved. Each excuse is used once, and any other failure is a violation | Right |
+| The audit's sessions and keys last 60 s, not 40, and a refused `create` is judged by its type and lack of effect | Its faults are longer, and the manual gives no certainty for that refusal | Right. Read, not run |
+| `GateTest` and the log's random runs lose disks during the founding | No override is allowed any more | Stricter |
 | The audit tries a backup up to three times once a region is back | A change of leader fails a backup, as the manual says | Right |
 | In runs that drain a node, clients have every founder's address | A new process that knows only a removed node has nobody to ask | Right |
 
