@@ -38,7 +38,7 @@ the 7,000 calls a second that it has among 600. Each row is one run of `near` ch
 | For each 1,400, and one commit under way at a time | 10,500 | 89% | 107 | 127 | 146 |
 
 Each commit sends one packet to each funnel, so the number of commits matters as much as the number of funnels. The last row is what
-was kept: a kernel whose last batch went to four peers or more lets that batch commit before it seals the next. With it, the same cut
+was kept: a kernel whose last batch went to eight kernels or more lets that batch commit before it seals the next. With it, the same cut
 of 30 s ended with most chains done four seconds after the heal, and the last after ten.
 
 ## Wrong guesses

@@ -14,7 +14,7 @@ final class Gathering {
     private static final int BUSY_TURNS = 16;
 
     /** A smaller batch that went to this many peers shows a popular kernel, whose machine is short of time for packets. */
-    private static final int POPULAR_PACKETS = 4;
+    private static final int POPULAR_PACKETS = 8;
 
     private static final long NANOS_PER_TURN = 5_000;
     private static final long NANOS_PER_PACKET = 100_000;
