@@ -115,6 +115,11 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void setLeaving(List<Integer> members) {
+        context.wishes().setLeaving(members);
+    }
+
+    @Override
     public void setRemoved(Set<Integer> members) {
         context.wishes().setRemoved(members);
     }

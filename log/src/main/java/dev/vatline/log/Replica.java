@@ -72,6 +72,9 @@ public interface Replica {
      */
     void setMembers(List<Integer> members);
 
+    /** Names the members that the group is moving away from. They may still have its only history. */
+    void setLeaving(List<Integer> members);
+
     /**
      * States which members have left every group by a change that has committed. The gate then does not wait for them as
      * former voters. This must not be newer than what {@link #setMembers} was given.

@@ -85,6 +85,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
 
     void follow(Seat seat, Set<Integer> removed) {
         replica.setMembers(seat.replicas());
+        replica.setLeaving(seat.leaving());
         replica.setRemoved(removed);
         replica.setPreferredLeader(seat.replicas().getFirst());
     }

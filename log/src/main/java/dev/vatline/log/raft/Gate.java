@@ -29,6 +29,7 @@ public final class Gate {
     private final NavigableMap<Integer, Answer> answers = new TreeMap<>();
     private final NavigableSet<Integer> strangers = new TreeSet<>();
     private List<Integer> wanted = List.of();
+    private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
 
     /** @param own what this replica has, with a nonce that it has never used */
@@ -41,6 +42,7 @@ public final class Gate {
     /** Asks the voters, and any others who may know that the voters have changed. */
     public void ask(Wishes wishes) {
         wanted = wishes.members();
+        leaving = wishes.leaving();
         removed = wishes.removed();
         NavigableSet<Integer> asked = new TreeSet<>(required());
         asked.addAll(wanted);
@@ -129,6 +131,10 @@ public final class Gate {
         }
         if (isLeaderless) {
             required.addAll(wanted);
+        }
+        // A group that moves back to its founders finds their folders empty, and must not be founded a second time.
+        if (everyone().allMatch(answer -> answer.last().term() == 0)) {
+            required.addAll(leaving);
         }
         required.remove(self);
         return required;

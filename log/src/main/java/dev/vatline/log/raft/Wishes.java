@@ -7,6 +7,7 @@ import java.util.Set;
 /** What a node has asked of its replica. It lasts across leaderships and openings of the disk. */
 public final class Wishes {
     private List<Integer> members = List.of();
+    private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
     private int preferredLeader = Replica.NOBODY;
     private boolean isRetiring;
@@ -18,6 +19,14 @@ public final class Wishes {
 
     public void setMembers(List<Integer> members) {
         this.members = List.copyOf(members);
+    }
+
+    List<Integer> leaving() {
+        return leaving;
+    }
+
+    public void setLeaving(List<Integer> members) {
+        leaving = List.copyOf(members);
     }
 
     Set<Integer> removed() {
