@@ -42,6 +42,14 @@ predecessor may have run them. It now says that the outcome is unknown.
 |---|---|---|---|
 | A link that can never send | A message that mentioned 7,000 broken promises became a packet of 84 MB, over the limit of 64 MiB | A failure's size was counted in characters, and its text was Chinese | It is counted in bytes |
 
+## A kernel founded twice
+
+Seed 40085395, one in 100,000, had one replica for each kernel, a drain and a rebuild, and no harm to any disk. Kernel 2 moved from its founder to
+a new node, the founder deleted its copy, and then the planner moved it back. The founder found an empty folder and a group of which it was
+the only first member, so it asked nobody and started afresh. Had it reported the move done, the real copy would have been deleted. A peer's
+frame showed it the lost history first. The gate now also waits for the members that are leaving, whenever nobody that it has heard has any history.
+`ReturnToFounderTest` has the case.
+
 ## A limit that it showed
 
 Damage to a checkpoint is noticed only when that block is read, by a kernel or by the slow scrub that follows each start. In 1 of 20,000 seeds a node came back with such damage

@@ -29,7 +29,8 @@ It keeps nothing, so links treat it as part of the network, and no proof changes
 ## Measured
 
 102 two-core machines at the peak load, with the generator changed to send 42% of account calls to one account. That gives its node
-the 7,000 calls a second that it has among 600. Each row is one run of `near` chains on a fresh cluster.
+the 7,000 calls a second that it has among 600. Each row is one run of `near` chains on a fresh cluster. Their final verdicts
+were not recorded; runs with funnels at one and three times the usual peak had every answer right.
 
 | | Packets a second at that machine | Idle, of 200% | p50 | p99 | Worst |
 |---|---|---|---|---|---|
@@ -40,6 +41,9 @@ the 7,000 calls a second that it has among 600. Each row is one run of `near` ch
 Each commit sends one packet to each funnel, so the number of commits matters as much as the number of funnels. The last row is what
 was kept: a kernel whose last batch went to eight kernels or more lets that batch commit before it seals the next. With it, the same cut
 of 30 s ended with most chains done four seconds after the heal, and the last after ten.
+
+That rule first applied from four packets a batch. Nine nodes on a host with slow commits then had a median of 499 to 505 ms at peak, against
+the baseline's 480 to 498, so it was raised to eight. That cause is a guess, and eight has not been measured on separate machines.
 
 ## Wrong guesses
 

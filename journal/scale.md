@@ -69,7 +69,7 @@ chain, so only [popular kernels](funnels.md) do it.
 On 102 machines at three times the peak, p99 was 750 ms. A log of slow events showed 164 of the 306 replicas ending a checkpoint within
 two seconds, with 6,748 commits of over 10 ms against the usual 200. An even load fills every log at the same pace. The three replicas of
 a kernel were always together, so no follower could stand in for a busy one. Each checkpoint now comes at a random 60 to 100% of its
-limit. The next cluster, at the same load, had a p99 of 542, and its slow chains no longer came in bursts.
+limit. The next cluster, at the same load and also with funnels, had a p99 of 542, and its slow chains no longer came in bursts.
 
 ## Bare acknowledgments
 
