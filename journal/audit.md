@@ -32,6 +32,9 @@ tries counts. 300 ms was too little: on a machine with a load of 90, a chain too
 - **A cut client that missed the news was told that its session had expired**, and that all of its 200 calls were unknown, when 63
   had been saved. It happened in 1 of 844 cuts. Losing the node's answers during the flood makes it happen every time, so
   every run now does that.
+- **A session that died with its kernel's leader lasted up to twice its lifetime**, and so did every call and promise that waited for it. Its next
+  alarm only noticed that the connection was gone, and began a whole lifetime. The audit allows 90 s for a lifetime of 60, so it failed when a
+  JavaScript session with open calls was under 30 s old as its node was killed. The lifetime now counts from when the new leader began.
 
 ## Wrong guesses
 

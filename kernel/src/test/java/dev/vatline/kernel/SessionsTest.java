@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionsTest {
     private static final Settings SETTINGS = Settings.DEFAULT;
@@ -48,6 +50,21 @@ class SessionsTest {
         script.rig.clock.runFor(200);
         assertThat(((Outcome.Failure) client.await(unanswered)).certainty()).isEqualTo(Outcome.Certainty.UNKNOWN);
         assertThat(script.kernel(0).census().sessions()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.9, 3})
+    void aSessionThatDiesWithItsLeaderHasOneLifetimeFromWhenTheNextBegins(double lifetimesDown) {
+        Caller brief = script.caller(1, "brief", false);
+        script.settle();
+        long downMillis = (long) (lifetimesDown * SETTINGS.sessionMillis());
+        brief.line.die();
+        script.rig.machines.get(1).crash(downMillis);
+
+        script.rig.clock.runFor(downMillis + SETTINGS.sessionMillis() - 1);
+        assertThat(script.kernel(1).census().sessions()).isEqualTo(1);
+        script.rig.clock.runFor(200);
+        assertThat(script.kernel(1).census().sessions()).isZero();
     }
 
     @Test

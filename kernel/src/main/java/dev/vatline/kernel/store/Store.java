@@ -26,6 +26,7 @@ public final class Store {
     private final Encoder encoder = new Encoder(1024);
     private long nextSerial = Names.FIRST_SERIAL;
     private long timeMillis;
+    private long openedMillis = Long.MAX_VALUE;
     private long changes;
     private long handledBytes;
 
@@ -81,8 +82,14 @@ public final class Store {
         return timeMillis;
     }
 
+    /** When this leader began. */
+    public long openedMillis() {
+        return openedMillis;
+    }
+
     public void advanceTime(long toMillis) {
         timeMillis = Math.max(timeMillis, toMillis);
+        openedMillis = Math.min(openedMillis, timeMillis);
     }
 
     /** How many rows a table has. */

@@ -137,11 +137,13 @@ final class Sessions {
         vats.wake(vats.edit(session.id));
     }
 
-    /** A session ends when it has had no connection from one of its alarms to the next. */
+    /** A session ends a lifetime after its last connection. One to an earlier leader lasted until this one began. */
     void expire(long id) {
         Session session = edit(id);
-        if (session.wasConnected) {
-            watch(session, attachments.containsKey(id));
+        if (attachments.containsKey(id)) {
+            watch(session, true);
+        } else if (session.wasConnected) {
+            watch(session, false, store.openedMillis());
         } else {
             end(session);
         }
@@ -228,9 +230,13 @@ final class Sessions {
     }
 
     private void watch(Session session, boolean isConnected) {
+        watch(session, isConnected, store.timeMillis());
+    }
+
+    private void watch(Session session, boolean isConnected, long sinceMillis) {
         alarms.cancel(session.alarmMillis, session.id);
         session.wasConnected = isConnected;
-        session.alarmMillis = store.timeMillis() + session.lifetimeMillis(settings);
+        session.alarmMillis = sinceMillis + session.lifetimeMillis(settings);
         alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id, 0));
     }
 
