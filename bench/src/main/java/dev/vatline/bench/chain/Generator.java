@@ -67,12 +67,16 @@ final class Generator {
             startDesks();
         }
         progress.accept("warming up for " + settings.warmUp().toSeconds() + " s");
-        stopwatch.run(settings.warmUp(), false);
-
-        progress.accept("measuring for " + settings.length().toSeconds() + " s");
+        // A reading calls every desk and node at once. That is no part of the load, so no timed chain is under way.
+        Duration margin = settings.warmUp().dividedBy(5);
+        stopwatch.run(settings.warmUp().minus(margin), false);
         readOnce(costs);
         var first = sample();
+        stopwatch.run(margin, false);
+
+        progress.accept("measuring for " + settings.length().toSeconds() + " s");
         stopwatch.run(settings.length(), true);
+        stopwatch.run(margin.dividedBy(4), false);
         var last = sample();
         readOnce(costs);
         Ledger own = stopwatch.finish();

@@ -36,6 +36,7 @@ final class Stopwatch {
     private final long seed;
     private final AtomicLong open = new AtomicLong();
     private final AtomicLong wrong = new AtomicLong();
+    private final Timeline timeline = new Timeline();
     private long sent;
     private long checksum;
 
@@ -70,6 +71,7 @@ final class Stopwatch {
     /** Every chain ends or times out, so this does not wait for ever. */
     Ledger finish() {
         Results.poll(open::get, count -> count == 0, CHAIN_PATIENCE.multipliedBy(3));
+        timeline.lines().forEach(progress);
         return new Ledger(checksum, 0, 0, 0, wrong.get() + open.get());
     }
 
@@ -84,35 +86,34 @@ final class Stopwatch {
         Station end = settings.callByCall() ? calls.get() : client.together(calls);
         int expected = made.getFirst().endStation();
         checksum += made.getFirst().checksum();
+        List<Latencies> records = timed ? List.of(chains, timeline.periodOf(scheduledNanos)) : List.of();
         open.incrementAndGet();
         var _ = inTime(client.future(end))
-                .thenCompose(station -> callAgain(station, expected, scheduledNanos, timed))
+                .thenCompose(station -> callAgain(station, expected, scheduledNanos, records))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
-                        fail(failure, timed);
+                        fail(failure, records);
                     }
                     open.decrementAndGet();
                 });
     }
 
     /** The later call asks the returned reference who it is, and only the right answer makes the chain count. */
-    private CompletableFuture<Void> callAgain(Station end, int expected, long scheduledNanos, boolean timed) {
+    private CompletableFuture<Void> callAgain(Station end, int expected, long scheduledNanos, List<Latencies> records) {
         long endedNanos = System.nanoTime();
         return inTime(client.future(end.number())).thenAccept(number -> {
             if (number != expected) {
                 throw new IllegalStateException("it ended at station " + number + ", not " + expected);
             }
-            if (timed) {
+            if (!records.isEmpty()) {
                 laterCalls.record(System.nanoTime() - endedNanos);
-                chains.record(endedNanos - scheduledNanos);
+                records.forEach(record -> record.record(endedNanos - scheduledNanos));
             }
         });
     }
 
-    private void fail(Throwable failure, boolean timed) {
-        if (timed) {
-            chains.recordFailure();
-        }
+    private void fail(Throwable failure, List<Latencies> records) {
+        records.forEach(Latencies::recordFailure);
         if (wrong.incrementAndGet() <= FAILURES_SHOWN) {
             progress.accept("a chain failed: " + failure.getMessage());
         }
