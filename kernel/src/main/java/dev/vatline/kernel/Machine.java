@@ -43,7 +43,7 @@ final class Machine implements Kernel {
 
     Machine(int id, Rows rows, Programs programs, Settings settings) {
         this.settings = settings;
-        store = new Store(id, rows, settings.rowsInMemory());
+        store = new Store(id, rows, settings.rowsInMemory(), settings.blobBytes());
         agenda = new Agenda(store);
         alarms = new Alarms(store);
         hosting = new Hosting(store, settings, agenda, alarms, programs);

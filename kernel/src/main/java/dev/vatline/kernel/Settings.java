@@ -13,6 +13,7 @@ import java.time.Duration;
  * @param lastingSessionMillis how long a named session outlives its connection
  * @param idempotencyMillis how long an idempotency key is remembered
  * @param convoyMessages how many messages of a pipeline travel together with its work. Only tests change it.
+ * @param blobBytes the size from which an array is stored once for all the rows that hold it. Only tests change it.
  */
 public record Settings(
         int cachedRows,
@@ -22,7 +23,8 @@ public record Settings(
         long lastingSessionMillis,
         long idempotencyMillis,
         Caps caps,
-        int convoyMessages) {
+        int convoyMessages,
+        int blobBytes) {
     public static final Settings DEFAULT = new Settings(
             32_768,
             100,
@@ -60,7 +62,8 @@ public record Settings(
                 lastingSessionMillis,
                 idempotencyMillis,
                 Caps.DEFAULT,
-                Steps.MOST_MESSAGES);
+                Steps.MOST_MESSAGES,
+16 << 10);
     }
 
     public Settings with(Caps newCaps) {
@@ -72,7 +75,7 @@ public record Settings(
                 lastingSessionMillis,
                 idempotencyMillis,
                 newCaps,
-                convoyMessages);
+convoyMessages, blobBytes);
     }
 
     public Settings withConvoyMessages(int most) {
@@ -84,6 +87,10 @@ public record Settings(
                 lastingSessionMillis,
                 idempotencyMillis,
                 caps,
-                most);
+most, blobBytes);
+    }
+
+    public Settings withBlobBytes(int least) {
+        return new Settings(cachedRows, lazyMillis, resendMillis, sessionMillis, lastingSessionMillis, idempotencyMillis, caps, convoyMessages, least);
     }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ public final class Decoder {
     private final byte[] buffer;
     private final int end;
     private int offset;
+    private @Nullable LongFunction<byte[]> keeper;
 
     public Decoder(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -30,12 +32,22 @@ public final class Decoder {
 
     /** Reads one item that must fill {@code bytes} exactly. */
     public static <T> T whole(byte[] bytes, Function<Decoder, T> reader) {
-        Decoder in = new Decoder(bytes);
-        T item = reader.apply(in);
-        if (in.remaining() != 0) {
-            throw new MalformedException(in.remaining() + " bytes follow the end of the message");
+        return new Decoder(bytes).whole(reader);
+    }
+
+    /** Reads one item that must fill the rest exactly. */
+    public <T> T whole(Function<Decoder, T> reader) {
+        T item = reader.apply(this);
+        if (remaining() != 0) {
+            throw new MalformedException(remaining() + " bytes follow the end of the message");
         }
         return item;
+    }
+
+    /** Says where the arrays are that were {@linkplain Encoder#settingAside set aside}. Otherwise they are malformed. */
+    public Decoder fetching(LongFunction<byte[]> keeper) {
+        this.keeper = keeper;
+        return this;
     }
 
     public int tag() {
@@ -99,7 +111,11 @@ public final class Decoder {
     }
 
     public byte[] bytes() {
-        int length = length();
+        long announced = amount();
+        if (announced >= Encoder.SET_ASIDE && keeper != null) {
+            return keeper.apply(announced - Encoder.SET_ASIDE);
+        }
+        int length = within(announced);
         offset += length;
         return Arrays.copyOfRange(buffer, offset - length, offset);
     }
@@ -143,11 +159,14 @@ public final class Decoder {
     }
 
     private int length() {
-        int length = count();
+        return within(count());
+    }
+
+    private int within(long length) {
         if (length > remaining()) {
             throw new MalformedException("a length of " + length + " passes the end of the message");
         }
-        return length;
+        return (int) length;
     }
 
     private long numberBelow(long bound) {

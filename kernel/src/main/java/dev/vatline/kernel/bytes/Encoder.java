@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the primitives of every binary format in the project. {@link Decoder} reads them. */
@@ -16,6 +17,9 @@ public final class Encoder {
 
     private static final int BORROWED_BYTES = 512;
 
+    /** In place of an array's length, this or more says that the array has been set aside. */
+    static final long SET_ASIDE = 1L << 31;
+
     /** An array that belongs before an offset of the buffer. */
     private record Borrowed(int offset, byte[] bytes) {}
 
@@ -23,6 +27,8 @@ public final class Encoder {
     private int size;
     private @Nullable List<Borrowed> borrowed;
     private int borrowedBytes;
+    private int leastAsideBytes = Integer.MAX_VALUE;
+    private @Nullable ToLongFunction<byte[]> keeper;
 
     public Encoder() {
         this(64);
@@ -30,6 +36,13 @@ public final class Encoder {
 
     public Encoder(int capacityBytes) {
         buffer = new byte[capacityBytes];
+    }
+
+    /** From now on, {@link #bytes} gives a large array to {@code keeper}, and writes only the number that it returns. */
+    public Encoder settingAside(int leastBytes, ToLongFunction<byte[]> keeper) {
+        this.leastAsideBytes = leastBytes;
+        this.keeper = keeper;
+        return this;
     }
 
     /** One byte: the low eight bits of {@code value}. */
@@ -78,6 +91,9 @@ public final class Encoder {
 
     /** The array must not change before {@link #finish}, since a large one is copied only then. */
     public Encoder bytes(byte[] bytes) {
+        if (bytes.length >= leastAsideBytes && keeper != null) {
+            return number(SET_ASIDE + keeper.applyAsLong(bytes));
+        }
         number(bytes.length);
         if (bytes.length < BORROWED_BYTES) {
             return raw(bytes, 0, bytes.length);

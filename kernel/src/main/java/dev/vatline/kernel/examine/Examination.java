@@ -112,12 +112,14 @@ public final class Examination {
         if (row == null) {
             return;
         }
+        long bytesBefore = readBytes;
         readBytes += row.length;
+        Decoder in = new Decoder(row).fetching(this::blob);
+        List<? extends Fact> found = reader.read(range.space(), key, in, query.valueBytes());
         if (query.sieve() == Query.Sieve.TOTALS) {
-            count(range.space(), major(key), row.length);
+            count(range.space(), major(key), readBytes - bytesBefore);
             return;
         }
-        List<? extends Fact> found = reader.read(range.space(), key, new Decoder(row), query.valueBytes());
         steps += Math.max(0, found.size() - 1);
         for (Fact fact : found) {
             if (query.sieve() == Query.Sieve.EDGES) {
@@ -126,6 +128,12 @@ public final class Examination {
                 facts.add(fact);
             }
         }
+    }
+
+    private byte[] blob(long number) {
+        byte[] blob = store.blob(number);
+        readBytes += blob.length;
+        return blob;
     }
 
     private boolean isWanted(Fact fact) {

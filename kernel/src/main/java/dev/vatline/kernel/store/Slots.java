@@ -25,6 +25,7 @@ final class Slots<V> {
 
         boolean isStored;
         int sizeBytes;
+        Blobs.Mentions blobs = Blobs.Mentions.NONE;
         private boolean wasUsed;
         private @Nullable Slot<V> next;
 

@@ -9,7 +9,7 @@ import java.util.function.BiConsumer;
  * it says otherwise here.
  */
 public enum Space {
-    /** No more key. The format's version, the next serial number, the time, and each table's size. See also {@link Restored}. */
+    /** No more key. The format's version, the next serial number, the time, the last blob's number, and each table's size. See also {@link Restored}. */
     HEADER(0),
     /** (lane, 0): where a lane of the agenda starts and ends. */
     AGENDA_SPAN(1),
@@ -82,7 +82,11 @@ public enum Space {
     /** (object, index): a continuation that waits for a paced object. */
     PACED_CONTINUATIONS(35),
     /** (hash of a session's name and incarnation, 0): why its client was cut. */
-    PARTINGS(36);
+    PARTINGS(36),
+    /** (number, 0): a large array, which rows of tables mention by its number. See {@link Blobs}. */
+    BLOBS(37),
+    /** (number, 0): how many times they mention it. */
+    BLOB_COUNTS(38);
 
     /** One more than the highest code. */
     static final int CODES = values().length;
@@ -103,7 +107,8 @@ public enum Space {
         Arrays.fill(end, (byte) 0xFF);
         end[0] = code;
         for (Rows.Row row : rows.scan(new byte[] {code}, end, Integer.MAX_VALUE, false)) {
-            action.accept(Key.of(Arrays.copyOf(row.key(), 1 + 2 * Long.BYTES)), new Decoder(row.value()));
+            Decoder in = new Decoder(row.value()).fetching(number -> Blobs.fetch(rows, number));
+            action.accept(Key.of(Arrays.copyOf(row.key(), 1 + 2 * Long.BYTES)), in);
         }
     }
 }

@@ -18,6 +18,8 @@ public final class Store {
     private static final int FULL_BATCH_CHANGES = 5_000;
     private static final int FULL_BATCH_BYTES = 4 << 20;
 
+    final Blobs blobs;
+
     private final int kernel;
     private final Rows rows;
     private final int cachedRows;
@@ -30,7 +32,9 @@ public final class Store {
     private long changes;
     private long handledBytes;
 
-    public Store(int kernel, Rows rows, int cachedRows) {
+    /** @param blobBytes an array of this size in a table's row is stored apart from the row */
+    public Store(int kernel, Rows rows, int cachedRows, int blobBytes) {
+        this.blobs = new Blobs(rows, blobBytes);
         this.kernel = kernel;
         this.rows = rows;
         this.cachedRows = cachedRows;
@@ -60,6 +64,11 @@ public final class Store {
     public Rows rowsToChange() {
         changes++;
         return rows;
+    }
+
+    /** A large array that a stored row mentions. */
+    public byte[] blob(long number) {
+        return Blobs.fetch(rows, number);
     }
 
     public long fresh(Names.Kind kind) {
@@ -126,8 +135,9 @@ public final class Store {
             table.flush(cachedRows);
             sizes[table.space().code()] = table.size();
         }
+        blobs.flush();
         if (changed) {
-            encoder.number(VERSION).number(kernel).number(nextSerial).number(timeMillis);
+            encoder.number(VERSION).number(kernel).number(nextSerial).number(timeMillis).number(blobs.last);
             for (long size : sizes) {
                 encoder.number(size);
             }
@@ -142,6 +152,7 @@ public final class Store {
         changes++;
     }
 
+    /** For a space that has no table. Nothing is stored apart. */
     public <V> byte[] encode(V value, BiConsumer<V, Encoder> writer) {
         writer.accept(value, encoder);
         return encoder.finish();
@@ -159,6 +170,7 @@ public final class Store {
         }
         nextSerial = in.number();
         timeMillis = in.number();
+        blobs.last = in.number();
         Arrays.setAll(sizes, _ -> in.number());
     }
 }

@@ -204,12 +204,12 @@ public final class Table<V> {
         if (bytes == null) {
             return null;
         }
-        V value = Decoder.whole(bytes, reader);
+        V value = store.blobs.decode(bytes, reader);
         Slot<V> slot = cache.add(major, minor);
         slot.value = value;
-        store.noteBytes(bytes.length);
         slot.isStored = true;
-        resize(slot, bytes.length);
+        noteStored(slot, bytes.length, store.blobs.takeMentions());
+        store.noteBytes(slot.sizeBytes);
         cachedSize++;
 
         return slot;
@@ -232,22 +232,25 @@ public final class Table<V> {
     private void write(Slot<V> slot) {
         V value = slot.value;
         if (value != null) {
-            byte[] bytes = store.encode(value, writer);
+            byte[] bytes = store.blobs.encode(value, writer);
             if (slot.isStored) {
                 store.rows().put(Key.toBytes(space, slot.major, slot.minor), bytes);
             } else {
                 store.rows().insert(Key.toBytes(space, slot.major, slot.minor), bytes);
             }
-            resize(slot, bytes.length);
+            noteStored(slot, bytes.length, store.blobs.takeMentions());
         } else if (slot.isStored) {
             store.rows().delete(Key.toBytes(space, slot.major, slot.minor));
             cache.remove(slot);
-            resize(slot, 0);
+            noteStored(slot, 0, Blobs.Mentions.NONE);
         }
         slot.isStored = value != null;
     }
 
-    private void resize(Slot<V> slot, int sizeBytes) {
+    private void noteStored(Slot<V> slot, int rowBytes, Blobs.Mentions blobs) {
+        store.blobs.unmention(slot.blobs);
+        slot.blobs = blobs;
+        int sizeBytes = rowBytes + blobs.sizeBytes();
         cachedBytes += sizeBytes - slot.sizeBytes;
         slot.sizeBytes = sizeBytes;
     }

@@ -2,6 +2,7 @@ package dev.vatline.kernel.examine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.store.Space;
@@ -20,7 +21,7 @@ class ExaminationTest {
     private static final long[] NO_NAMES = {};
 
     private final MemoryRows rows = new MemoryRows();
-    private final Store store = new Store(0, rows, 0);
+    private final Store store = new Store(0, rows, 0, Settings.DEFAULT.blobBytes());
     private final List<List<Fact>> factsOfRows = new ArrayList<>();
 
     @Test

@@ -48,6 +48,9 @@ public final class RandomRun {
         if (!plan.weather().isEmpty() && plan.seed() % 5 < 2) {
             settings = settings.withConvoyMessages(1 + (int) (plan.seed() % 5));
         }
+        if (plan.seed() % 4 == 2) {
+            settings = settings.withBlobBytes(1);
+        }
         rig = new Rig(
                 plan.seed(),
                 plan.kernels(),

@@ -253,7 +253,7 @@ public final class ConfigFile {
                         section.millis("lasting_session_lifetime", kernel.lastingSessionMillis(), 1000),
                         section.millis("idempotency_lifetime", kernel.idempotencyMillis(), 1000),
                         caps(top),
-                        kernel.convoyMessages()),
+                        kernel.convoyMessages(), kernel.blobBytes()),
                 section.millis("check_in", usual.checkInMillis(), 100),
                 section.millis("dead_after", usual.deadAfterMillis(), 1000),
                 section.number("warm_nodes", usual.warmNodes(), 0, Integer.MAX_VALUE),

@@ -117,6 +117,7 @@ public record Setting(
                         usual.lastingSessionMillis(),
                         usual.idempotencyMillis())
                 .withConvoyMessages(!isTimed && seed % 5 == 1 ? 1 : usual.convoyMessages())
+                .withBlobBytes(seed % 4 == 2 ? 8 : usual.blobBytes())
                 .with(isCut() ? LOW_CAPS : isPaced() ? LOW_SOFT_LIMIT : Caps.DEFAULT));
     }
 
