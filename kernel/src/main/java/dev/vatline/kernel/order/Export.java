@@ -18,6 +18,9 @@ public final class Export {
 
     boolean hasRows;
 
+    /** Whether any of its rows has ever mentioned a name. */
+    boolean hasMentioningRows;
+
     Export(long vat, long promise) {
         this.vat = vat;
         this.promise = promise;
@@ -33,7 +36,7 @@ public final class Export {
     }
 
     void write(Encoder out) {
-        out.name(vat).name(promise).number(count).number(collectedBy).flag(hasRows);
+        out.name(vat).name(promise).number(count).number(collectedBy).flag(hasRows).flag(hasMentioningRows);
     }
 
     static Export read(Decoder in) {
@@ -41,6 +44,7 @@ public final class Export {
         export.count = in.number();
         export.collectedBy = in.number();
         export.hasRows = in.flag();
+        export.hasMentioningRows = in.flag();
         return export;
     }
 }

@@ -4,6 +4,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Names;
+import dev.vatline.kernel.turn.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The objects and resolvers whose home is here, and their counts. */
@@ -32,11 +33,19 @@ public final class Exports {
         return name == host ? hostExport : exports.peek(name, 0);
     }
 
-    public void noteRows(long object) {
+    /** Follows each change to an object's rows. */
+    public void noteRow(long object, @Nullable Value row) {
         Export export = exports.edit(object, 0);
         if (export != null) {
             export.hasRows = true;
+            export.hasMentioningRows |= row != null && row.references().length > 0;
         }
+    }
+
+    /** Whether this is an object with rows, none of which can mention a name. */
+    public boolean hasOnlyPlainRows(long name) {
+        Export export = exports.peek(name, 0);
+        return export != null && export.hasRows && !export.hasMentioningRows;
     }
 
     public void hold(long name, long weight) {

@@ -37,5 +37,6 @@ public interface Rows {
     /** Writes a key that may be present. */
     void put(byte[] key, byte[] value);
 
+    /** Deletes a key that may be absent. */
     void delete(byte[] key);
 }

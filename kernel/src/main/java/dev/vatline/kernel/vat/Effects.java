@@ -122,7 +122,7 @@ final class Effects {
             case Act.Save(long object, Value state) -> heap.save(actor.vat(), object, state);
             case Act.Put put -> {
                 heap.put(actor.vat(), put.object(), put.key(), put.row());
-                exports.noteRows(put.object());
+                exports.noteRow(put.object(), put.row());
             }
             case Act.Await await -> continuations.add(actor.vat(), await, actor.trace());
             case Act.Cancel(long id) -> continuations.take(actor.vat(), id);

@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -25,13 +26,15 @@ final class Heap {
 
     private final Store store;
     private final CLists clists;
+    private final Exports exports;
     private final Table<Value> states;
     private final RecentRows recent;
 
-    Heap(Store store, Settings settings, CLists clists) {
+    Heap(Store store, Settings settings, CLists clists, Exports exports) {
         recent = new RecentRows(settings.rowsInMemory());
         this.store = store;
         this.clists = clists;
+        this.exports = exports;
         states = store.table(Space.STATES, Value::write, Value::read);
     }
 
@@ -86,6 +89,11 @@ final class Heap {
     /** Saves a row, or deletes it if {@code row} is null. */
     void put(long vat, long owner, byte[] key, @Nullable Value row) {
         byte[] whole = key(owner, key);
+        if (row == null && exports.hasOnlyPlainRows(owner)) {
+            // It has no references to release, so it need not be fetched from the disk.
+            delete(whole);
+            return;
+        }
         Value old = row(whole);
         clists.replace(vat, owner, old, row);
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
@@ -98,8 +106,7 @@ final class Heap {
                 store.rowsToChange().put(whole, bytes);
             }
         } else if (old != null) {
-            recent.put(whole, null);
-            store.rowsToChange().delete(whole);
+            delete(whole);
         }
     }
 
@@ -113,6 +120,11 @@ final class Heap {
             }
         }
         return keys.size() == STEP_ROWS;
+    }
+
+    private void delete(byte[] whole) {
+        recent.put(whole, null);
+        store.rowsToChange().delete(whole);
     }
 
     private @Nullable Value row(byte[] whole) {

@@ -25,7 +25,7 @@ public final class Hosting {
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
         Vats vats = new Vats(store, settings, agenda);
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::recordUnobserved);
-        Heap heap = new Heap(store, settings, protocol.clists);
+        Heap heap = new Heap(store, settings, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
         failures = new Failures(store, vats, continuations);
         Effects effects = new Effects(store, vats, heap, continuations, protocol);
