@@ -16,6 +16,7 @@ public final class MemoryRows implements Rows {
     private final Deque<Row> undo = new ArrayDeque<>();
     private long writes;
     private long reads;
+    private long writtenBytes;
 
     @Override
     public byte[] get(byte[] key) {
@@ -55,6 +56,7 @@ public final class MemoryRows implements Rows {
     @Override
     public void put(byte[] key, byte[] value) {
         writes++;
+        writtenBytes += value.length;
         undo.add(new Row(key, rows.put(key, value)));
     }
 
@@ -72,6 +74,11 @@ public final class MemoryRows implements Rows {
     /** How many writes there have been, less those that were lost. */
     public long writes() {
         return writes;
+    }
+
+    /** The size of all values that have been written. */
+    public long writtenBytes() {
+        return writtenBytes;
     }
 
     void commit(long upToWrite) {

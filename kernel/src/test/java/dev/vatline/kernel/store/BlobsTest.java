@@ -1,0 +1,108 @@
+package dev.vatline.kernel.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.rig.MemoryRows;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rows that are lists of arrays, of which those of ten bytes or more are blobs. */
+class BlobsTest {
+    private final MemoryRows rows = new MemoryRows();
+    private final byte[] large = new byte[10];
+    private Store store;
+    private Table<List<byte[]>> inboxes;
+    private Table<List<byte[]>> events;
+
+    @Test
+    void anArrayKeepsItsBlobWhileItMovesBetweenRowsAndThroughARestart() {
+        open(0);
+        inboxes.add(1, 1, List.of(large, large, new byte[9]));
+        store.flush();
+        open(0);
+        events.add(1, 1, inboxes.remove(1, 1));
+        store.flush();
+        events.edit(1, 1);
+        store.flush();
+
+        assertThat(keys(Space.BLOBS)).containsExactly(new Key(1, 0));
+        assertThat(events.peek(1, 1)).containsExactly(large, large, new byte[9]);
+    }
+
+    @Test
+    void anArrayWhoseBlobHasGoneIsStoredAgain() {
+        open(0);
+        inboxes.add(1, 1, List.of(large));
+        store.flush();
+        inboxes.remove(1, 1);
+        store.flush();
+        assertThat(keys(Space.BLOBS)).isEmpty();
+
+        events.add(1, 1, List.of(large));
+        store.flush();
+        assertThat(events.peek(1, 1)).containsExactly(large);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 1000})
+    void rowsReadBackAsWrittenAndLeaveNothing(int cachedRows) {
+        SplittableRandom dice = new SplittableRandom(cachedRows);
+        Map<Integer, List<byte[]>> model = new HashMap<>();
+        open(cachedRows);
+        for (int step = 0; step < 5000; step++) {
+            int key = dice.nextInt(8);
+            int other = dice.nextInt(8);
+            byte[] fresh = new byte[dice.nextInt(8, 14)];
+            dice.nextBytes(fresh);
+            List<byte[]> taken = inboxes.peek(1, other);
+            assertThat(taken).usingRecursiveComparison().isEqualTo(model.get(other));
+            switch (dice.nextInt(6)) {
+                case 0, 1 -> {
+                    model.put(key, List.of(fresh, taken == null ? large : taken.get(dice.nextInt(2))));
+                    inboxes.put(1, key, model.get(key));
+                }
+                case 2 -> {
+                    model.remove(key);
+                    inboxes.remove(1, key);
+                }
+                case 3 -> assertThat(inboxes.allKeys()).hasSize(model.size());
+                case 4 -> store.flush();
+                default -> {
+                    store.flush();
+                    open(cachedRows);
+                }
+            }
+        }
+        model.keySet().forEach(key -> inboxes.remove(1, key));
+        store.flush();
+
+        assertThat(keys(Space.BLOBS)).isEmpty();
+        assertThat(keys(Space.BLOB_COUNTS)).isEmpty();
+    }
+
+    private List<Key> keys(Space space) {
+        List<Key> keys = new ArrayList<>();
+        space.forEach(rows, (key, _) -> keys.add(key));
+        return keys;
+    }
+
+    private void open(int cachedRows) {
+        store = new Store(0, rows, cachedRows, large.length);
+        inboxes = table(Space.INBOXES);
+        events = table(Space.EVENTS);
+    }
+
+    private Table<List<byte[]>> table(Space space) {
+        return store.table(
+                space,
+                (arrays, out) -> out.list(arrays, (array, to) -> to.bytes(array)),
+                in -> in.list(Decoder::bytes));
+    }
+}
