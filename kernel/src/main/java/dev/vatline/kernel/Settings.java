@@ -63,7 +63,7 @@ public record Settings(
                 idempotencyMillis,
                 Caps.DEFAULT,
                 Steps.MOST_MESSAGES,
-16 << 10);
+                16 << 10);
     }
 
     public Settings with(Caps newCaps) {
@@ -75,7 +75,8 @@ public record Settings(
                 lastingSessionMillis,
                 idempotencyMillis,
                 newCaps,
-convoyMessages, blobBytes);
+                convoyMessages,
+                blobBytes);
     }
 
     public Settings withConvoyMessages(int most) {
@@ -87,10 +88,20 @@ convoyMessages, blobBytes);
                 lastingSessionMillis,
                 idempotencyMillis,
                 caps,
-most, blobBytes);
+                most,
+                blobBytes);
     }
 
     public Settings withBlobBytes(int least) {
-        return new Settings(cachedRows, lazyMillis, resendMillis, sessionMillis, lastingSessionMillis, idempotencyMillis, caps, convoyMessages, least);
+        return new Settings(
+                cachedRows,
+                lazyMillis,
+                resendMillis,
+                sessionMillis,
+                lastingSessionMillis,
+                idempotencyMillis,
+                caps,
+                convoyMessages,
+                least);
     }
 }

@@ -36,7 +36,8 @@ public final class VatRuntime {
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(int kernel, Settings settings) {
-        return new Backstop(Lifeguard.around(runaways.around(new KernelPrograms(
-                kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis())))));
+        Programs programs =
+                new KernelPrograms(kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
+        return programs.runningWith(new Backstop(Lifeguard.around(runaways.around(programs)))::run);
     }
 }

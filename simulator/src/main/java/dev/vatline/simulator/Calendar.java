@@ -47,7 +47,7 @@ final class Calendar {
 
     /** The same programs, whose deadlines this calendar will stop for. */
     Programs watch(Programs programs) {
-        return delivery -> {
+        return programs.runningWith(delivery -> {
             Turn turn = programs.run(delivery);
             for (Act act : turn.acts()) {
                 if (act instanceof Act.Await await && await.deadlineMillis() != Act.Await.NEVER) {
@@ -56,7 +56,7 @@ final class Calendar {
                 }
             }
             return turn;
-        };
+        });
     }
 
     /** Passes time. Before each jump it runs {@code finishWork}, so that no jump comes in the middle of a job. */

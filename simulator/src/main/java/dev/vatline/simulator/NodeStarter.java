@@ -56,14 +56,15 @@ final class NodeStarter {
                 founding,
                 plan.tuning,
                 machine,
-                topology -> opener(host, topology),
+                topology -> opener(host, topology, loops.getFirst()),
                 bug -> engine.abort("a kernel on " + host + " threw", bug));
         host.listen(Host.addressOf(host.name()), loops.getFirst(), node);
         return node;
     }
 
-    private KernelOpener opener(Host host, Topology topology) {
-        VatRuntime runtime = new VatRuntime(topology, plan.programs);
+    private KernelOpener opener(Host host, Topology topology, Loop loop) {
+        VatRuntime runtime =
+                new VatRuntime(topology, plan.programs, load -> loop.schedule(plan.loadTime.toNanos(), load));
         return (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
             return plan.opener.open(id, rows, calendar.watch(runtime.programs(id, settings)), settings);

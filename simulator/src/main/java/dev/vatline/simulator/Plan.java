@@ -33,6 +33,7 @@ public final class Plan {
     Delays delays = new Delays(Duration.ofNanos(100_000), Duration.ofMillis(40), 2);
     Duration fastestSync = Duration.ofNanos(200_000);
     Duration slowestSync = Duration.ofMillis(1);
+    Duration loadTime = Duration.ofMillis(30);
     Instant startTime = Instant.parse("2030-01-01T00:00:00Z");
     Tuning tuning = Tuning.DEFAULT;
     LogTuning logTuning = LogTuning.DEFAULT;
@@ -94,6 +95,12 @@ public final class Plan {
     /** Makes syncs free, as computing always is. Every time is then a sum of network delays. */
     public Plan instantDisks() {
         return syncTimes(Duration.ZERO, Duration.ZERO);
+    }
+
+    /** How long a node takes to load a deployed jar beside its kernels' turns. */
+    public Plan loadTime(Duration time) {
+        loadTime = time;
+        return this;
     }
 
     /** What the wall clocks read when the nodes start. */

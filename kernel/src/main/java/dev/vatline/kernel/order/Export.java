@@ -36,7 +36,12 @@ public final class Export {
     }
 
     void write(Encoder out) {
-        out.name(vat).name(promise).number(count).number(collectedBy).flag(hasRows).flag(hasMentioningRows);
+        out.name(vat)
+                .name(promise)
+                .number(count)
+                .number(collectedBy)
+                .flag(hasRows)
+                .flag(hasMentioningRows);
     }
 
     static Export read(Decoder in) {

@@ -137,7 +137,11 @@ public final class Store {
         }
         blobs.flush();
         if (changed) {
-            encoder.number(VERSION).number(kernel).number(nextSerial).number(timeMillis).number(blobs.last);
+            encoder.number(VERSION)
+                    .number(kernel)
+                    .number(nextSerial)
+                    .number(timeMillis)
+                    .number(blobs.last);
             for (long size : sizes) {
                 encoder.number(size);
             }

@@ -1,7 +1,34 @@
 package dev.vatline.kernel.turn;
 
+import java.util.function.Function;
+
 /** The code above the kernel. */
 public interface Programs {
     /** Runs one turn. It never throws: an error in the program is a {@linkplain Turn#failed failed turn}. */
     Turn run(Delivery delivery);
+
+    /**
+     * Whether a vat's next turn could start at once. If not, its code is being loaded on another thread, and the kernel
+     * asks again later.
+     *
+     * @param vat has no object and no message
+     */
+    default boolean isReady(Delivery vat) {
+        return true;
+    }
+
+    /** These programs, with their turns run by {@code turns}. */
+    default Programs runningWith(Function<Delivery, Turn> turns) {
+        return new Programs() {
+            @Override
+            public Turn run(Delivery delivery) {
+                return turns.apply(delivery);
+            }
+
+            @Override
+            public boolean isReady(Delivery vat) {
+                return Programs.this.isReady(vat);
+            }
+        };
+    }
 }

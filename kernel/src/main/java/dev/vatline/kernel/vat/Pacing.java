@@ -96,14 +96,19 @@ final class Pacing {
         long waitedMillis = nowMillis - habits.waitingSinceMillis;
         if ((mayBurst && waitedMillis < MOST_LINK_WAIT_MILLIS)
                 || (habits.wasHeavy() && waitedMillis < MOST_DISK_WAIT_MILLIS && pressure.isStrained())) {
-            alarms.set(
-                    nowMillis + Links.CROWDED_MILLIS,
-                    new Alarms.Alarm(Alarms.Kind.VAT, vat.id, store.fresh(Names.Kind.RECORD), 0));
+            postpone(vat, Links.CROWDED_MILLIS);
             return true;
         }
         habits.waitingSinceMillis = 0;
         protocol.links.takeBurst(0);
         return false;
+    }
+
+    /** Puts off a vat's slice. Its mail waits, and does not wake it sooner. */
+    void postpone(Vat vat, long millis) {
+        alarms.set(
+                store.timeMillis() + millis,
+                new Alarms.Alarm(Alarms.Kind.VAT, vat.id, store.fresh(Names.Kind.RECORD), 0));
     }
 
     /** Follows each slice that was not deferred. */

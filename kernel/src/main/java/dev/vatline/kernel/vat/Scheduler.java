@@ -19,6 +19,9 @@ public final class Scheduler {
     /** A slice also ends after this many rows, so a vat with heavy turns gets fewer of them. */
     private static final int SLICE_EFFORT = 256;
 
+    /** How often a vat looks whether its program has been loaded. */
+    private static final long LOADING_MILLIS = 25;
+
     private final Store store;
     private final Vats vats;
     private final Heap heap;
@@ -52,6 +55,10 @@ public final class Scheduler {
     /** Does up to {@code budget} steps of an agenda's task, and returns how many they count as. */
     public int run(long id, int budget, Pressure pressure) {
         Vat vat = vats.edit(id);
+        if (!vat.isEnding && !turns.isReady(vat)) {
+            pacing.postpone(vat, LOADING_MILLIS);
+            return 1;
+        }
         if (pacing.defers(vat, pressure)) {
             return 1;
         }

@@ -58,6 +58,13 @@ final class Turns {
         this.sending = protocol.sending;
     }
 
+    /** Whether the vat's code is in memory, so that its turns would not hold up the others. */
+    boolean isReady(Vat vat) {
+        return vat.program.isEmpty()
+                || programs.isReady(
+                        new View(vat, Actor.ofTurn(vat.id, Names.NONE, null, null), Value.EMPTY, false, null));
+    }
+
     /** Delivers the first message of a call, whose references the vat has adopted. */
     void deliver(Vat vat, Call call) {
         Value message = call.steps().first().value();

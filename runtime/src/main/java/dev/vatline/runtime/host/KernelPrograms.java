@@ -41,6 +41,9 @@ public final class KernelPrograms implements Programs {
     /** A copy of the host's rows, which it has this forget when it changes one. */
     private final Map<String, Installed> installed = new HashMap<>();
 
+    /** The digest that each program has had loaded ahead. That is tried once, so no vat waits for ever. */
+    private final Map<String, String> wanted = new HashMap<>();
+
     public KernelPrograms(int kernel, Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime) {
         this.kernel = kernel;
         this.topology = topology;
@@ -70,12 +73,30 @@ public final class KernelPrograms implements Programs {
         }
     }
 
+    @Override
+    public boolean isReady(Delivery vat) {
+        return installed.containsKey(vat.program())
+                || !cache.isLoading(wanted.computeIfAbsent(vat.program(), _ -> startLoading(vat)));
+    }
+
     ProgramCache cache() {
         return cache;
     }
 
     void forget(String program) {
         installed.remove(program);
+        wanted.remove(program);
+    }
+
+    /** Returns the jar's digest. What goes wrong is left for the turn to meet and report. */
+    private String startLoading(Delivery vat) {
+        try {
+            String digest = installation(vat).current();
+            cache.loadAhead(digest, () -> jar(digest, vat));
+            return digest;
+        } catch (ProgramRefused _) {
+            return "";
+        }
     }
 
     private Turn runDeployed(Delivery delivery) {
@@ -105,7 +126,7 @@ public final class KernelPrograms implements Programs {
     private Installed installed(Delivery delivery) {
         Installed program = installed.get(delivery.program());
         if (program == null) {
-            Installation installation = (Installation) hostRow("installed", delivery.program(), delivery);
+            Installation installation = installation(delivery);
             program = new Installed(installation, load(installation.current(), delivery));
             installed.put(delivery.program(), program);
         }
@@ -113,7 +134,15 @@ public final class KernelPrograms implements Programs {
     }
 
     private LoadedProgram load(String digest, Delivery delivery) {
-        return cache.get(digest, () -> (byte[]) hostRow("jars", digest, delivery));
+        return cache.get(digest, () -> jar(digest, delivery));
+    }
+
+    private static Installation installation(Delivery delivery) {
+        return (Installation) hostRow("installed", delivery.program(), delivery);
+    }
+
+    private static byte[] jar(String digest, Delivery delivery) {
+        return (byte[]) hostRow("jars", digest, delivery);
     }
 
     private static Object hostRow(String table, String key, Delivery delivery) {

@@ -23,7 +23,8 @@ record Loading(Table<String, Promise<Void>> gates, ProgramCache cache, Waits wai
     Promise<Void> start(List<byte[]> jars, List<Promise<Void>> others) {
         List<String> digests = jars.stream().map(Jar::digest).toList();
         for (int index = 0; index < jars.size(); index++) {
-            cache.loadAhead(digests.get(index), jars.get(index));
+            byte[] jar = jars.get(index);
+            cache.loadAhead(digests.get(index), () -> jar);
         }
         return waits.after(others, null).awaitLoaded(digests);
     }

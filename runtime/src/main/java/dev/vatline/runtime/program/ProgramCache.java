@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The programs that a process has loaded, by their jars' digests. A program has no mutable statics, so all its vats
@@ -26,8 +27,12 @@ public final class ProgramCache {
         this.loader = loader;
     }
 
-    /** Starts on what {@link #get} would do, which takes about a millisecond a class. */
-    public void loadAhead(String digest, byte[] jar) {
+    /** Starts on what {@link #get} would do, which takes about a millisecond a class. It reads the jar on this thread. */
+    public void loadAhead(String digest, Supplier<byte[]> source) {
+        if (find(digest) != null || isLoading(digest)) {
+            return;
+        }
+        byte[] jar = source.get();
         if (loading.add(digest)) {
             loader.execute(() -> {
                 try {
@@ -48,8 +53,7 @@ public final class ProgramCache {
 
     /** Throws {@link ProgramRefused} if the jar does not pass its checks. */
     public LoadedProgram get(String digest, Supplier<byte[]> jar) {
-        SoftReference<LoadedProgram> known = loaded.get(digest);
-        LoadedProgram program = known == null ? null : known.get();
+        LoadedProgram program = find(digest);
         if (program == null) {
             ProgramRefused refusal = refused.remove(digest);
             if (refusal != null) {
@@ -61,5 +65,10 @@ public final class ProgramCache {
             loaded.put(digest, new SoftReference<>(program));
         }
         return program;
+    }
+
+    private @Nullable LoadedProgram find(String digest) {
+        SoftReference<LoadedProgram> known = loaded.get(digest);
+        return known == null ? null : known.get();
     }
 }

@@ -45,6 +45,26 @@ class DeployTest {
     }
 
     @Test
+    void onlyItsOwnVatsWaitWhileANewLeaderLoadsAProgram() {
+        World slow =
+                World.plan().regions("east").loadTime(Duration.ofSeconds(5)).start();
+        Client caller = slow.client("east");
+        caller.await(caller.frontDesk().deploy("shop", FIRST, FrontDesk.Intent.DEPLOY, Optional.empty()));
+        Till deployed = caller.await(caller.create("a", Till.class, SHOP));
+        Till neighbour = caller.await(
+                caller.create("b", Till.class, Blueprint.of(Store.class).beside("a")));
+        caller.await(deployed.add(5));
+        slow.losePower();
+        slow.heal();
+
+        List<Promise<Long>> totals = List.of(deployed.add(1), deployed.add(2));
+        assertThat(caller.await(neighbour.add(1))).isEqualTo(1);
+        slow.run(Duration.ofSeconds(1));
+        assertThat(totals).noneMatch(Promise::isSettled);
+        assertThat(totals.stream().map(caller::await)).containsExactly(6L, 8L);
+    }
+
+    @Test
     void aRestoredClusterHasTheProgram(@TempDir Path folder) {
         client.await(client.create("a", Till.class, SHOP.inRegion("south")).add(5));
 
