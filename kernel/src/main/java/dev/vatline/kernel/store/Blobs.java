@@ -27,6 +27,7 @@ final class Blobs {
     private final Encoder encoder;
 
     /** The number that an array had when it was last stored or loaded. That blob may have gone since. */
+    @SuppressWarnings("UndefinedEquals") // Identity is what is wanted.
     private final Map<byte[], Long> numbers = new WeakHashMap<>();
 
     /** Released at the next flush, when the rows that take them over have been written. */
