@@ -93,6 +93,30 @@ class LargeNumbersTest {
         assertThat(script.seen).isEqualTo(numbered("used", 400));
     }
 
+    /** Bob gives back each share that he gets, and those would use up the count before ann's refill reached it. */
+    @Test
+    void weightThatTheHomeHasNotCountedCannotBeGivenBackFirst() {
+        script.on("make", play -> play.returns(play.makeObject()));
+        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        script.on(
+                "lend",
+                play -> play.tell(
+                        play.argument(0), "drop", play.delivery.state().references()[0]));
+        script.on("drop", _ -> {});
+        script.on("use", play -> play.tell(play.delivery.state().references()[0], "used"));
+        long object = client.ask(cy, "make").references()[0];
+        client.tell(ann, "keep", object);
+        client.send(new Act.Release(object, 1));
+        script.settle();
+
+        script.rig.network.freeze(0, 2, 5000);
+        IntStream.range(0, 400).forEach(_ -> client.tell(ann, "lend", bob));
+        script.rig.clock.runFor(4000);
+        client.tell(ann, "use");
+        script.settle();
+        assertThat(script.seen).containsExactly("used");
+    }
+
     @Test
     void passingAnIdleObjectSendsNothingToItsHome() {
         script.on("use", play -> play.tell(play.argument(0), "used"));
