@@ -67,6 +67,18 @@ public record Settings(
     }
 
     public Settings with(Caps newCaps) {
+        return with(newCaps, convoyMessages, blobBytes);
+    }
+
+    public Settings withConvoyMessages(int most) {
+        return with(caps, most, blobBytes);
+    }
+
+    public Settings withBlobBytes(int least) {
+        return with(caps, convoyMessages, least);
+    }
+
+    private Settings with(Caps newCaps, int newConvoyMessages, int newBlobBytes) {
         return new Settings(
                 cachedRows,
                 lazyMillis,
@@ -75,33 +87,7 @@ public record Settings(
                 lastingSessionMillis,
                 idempotencyMillis,
                 newCaps,
-                convoyMessages,
-                blobBytes);
-    }
-
-    public Settings withConvoyMessages(int most) {
-        return new Settings(
-                cachedRows,
-                lazyMillis,
-                resendMillis,
-                sessionMillis,
-                lastingSessionMillis,
-                idempotencyMillis,
-                caps,
-                most,
-                blobBytes);
-    }
-
-    public Settings withBlobBytes(int least) {
-        return new Settings(
-                cachedRows,
-                lazyMillis,
-                resendMillis,
-                sessionMillis,
-                lastingSessionMillis,
-                idempotencyMillis,
-                caps,
-                convoyMessages,
-                least);
+                newConvoyMessages,
+                newBlobBytes);
     }
 }

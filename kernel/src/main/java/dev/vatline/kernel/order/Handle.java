@@ -50,10 +50,6 @@ public final class Handle {
         return new Handle(onward.promise(), onward.home(), Fence.of(onward.hold()), 1);
     }
 
-    public int home() {
-        return home;
-    }
-
     /** What the next frame, and whoever is given this reference, must follow. */
     long[] fence() {
         return Fence.with(others, latest);
