@@ -27,6 +27,8 @@ import java.util.stream.Collectors;
  */
 record ClusterFiles(Path folder) {
     private static final String FORMAT = "vatline local cluster 1\n";
+    private static final String PROGRAMS_MARK =
+            " # Each `vatline cluster up` sets this line, unless this comment is gone.";
 
     ClusterFiles {
         folder = folder.toAbsolutePath().normalize();
@@ -110,7 +112,12 @@ record ClusterFiles(Path folder) {
             if (!Files.exists(web)) {
                 Files.writeString(web, spare.next() + "\n");
             }
-            Files.writeString(config(node.name()), own(plan, node.name()) + plan.settings() + "\n" + founding);
+            Path config = config(node.name());
+            if (Files.exists(config)) {
+                setPrograms(plan, config);
+            } else {
+                Files.writeString(config, own(plan, node.name()) + plan.settings() + "\n" + founding);
+            }
         }
         Files.write(
                 folder.resolve("java.options"),
@@ -131,14 +138,32 @@ record ClusterFiles(Path folder) {
         }
     }
 
+    /** The rest of the file is its user's to edit. */
+    private static void setPrograms(ClusterPlan plan, Path config) throws IOException {
+        List<String> lines = Files.readAllLines(config);
+        if (!plan.programs().isEmpty() && lines.stream().noneMatch(line -> line.endsWith(PROGRAMS_MARK))) {
+            throw new IllegalStateException(config
+                    + " has its own list of programs: add the jars there, or delete the file to have it written anew");
+        }
+        Files.write(
+                config,
+                lines.stream()
+                        .map(line -> line.endsWith(PROGRAMS_MARK) ? programsLine(plan) : line)
+                        .toList());
+    }
+
+    private static String programsLine(ClusterPlan plan) {
+        return plan.programs().stream()
+                .map(jar -> quoted(jar.toString()))
+                .collect(Collectors.joining(", ", "programs = [", "]" + PROGRAMS_MARK));
+    }
+
     private String own(ClusterPlan plan, String name) {
-        String programs =
-                plan.programs().stream().map(jar -> quoted(jar.toString())).collect(Collectors.joining(", "));
         return """
                 name = "%1$s"
                 data = "data"
                 conditions = "../../conditions"
-                programs = [%2$s]
+                %2$s
 
                 [tls]
                 authority = "../../authority.pem"
@@ -148,7 +173,7 @@ record ClusterFiles(Path folder) {
                 [web]
                 listen = "%3$s"
 
-                """.formatted(name, programs, webAddress(name));
+                """.formatted(name, programsLine(plan), webAddress(name));
     }
 
     private String founding(ClusterPlan plan, Map<Address, Party> nodes) {

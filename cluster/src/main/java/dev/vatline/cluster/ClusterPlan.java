@@ -99,7 +99,7 @@ public final class ClusterPlan {
         return this;
     }
 
-    /** More tables of TOML for each node's configuration, such as {@code [tracing]}. */
+    /** More tables of TOML for a new cluster's configuration files, such as {@code [tracing]}. */
     public ClusterPlan settings(String toml) {
         settings = toml;
         return this;

@@ -97,7 +97,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Sets up a new cluster to be founded from a backup, and gives its nodes' configuration files. */
     public static List<Path> prepareForRestore(ClusterPlan plan, Path folder, Origin origin) throws IOException {
         var files = new ClusterFiles(folder);
-        prepare(plan, folder).close();
+        try (LocalCluster cluster = prepare(plan, folder)) {
+            for (LocalNode node : cluster.nodes) {
+                Files.delete(node.configFile());
+            }
+        }
         Files.writeString(files.origin(), origin.setting() + "\n");
         try (LocalCluster cluster = prepare(plan, folder)) {
             return cluster.nodes.stream().map(node -> files.config(node.name())).toList();

@@ -70,6 +70,26 @@ class ClusterPlanTest {
     }
 
     @Test
+    void aUsersSettingsOutlastTheNextStart(@TempDir Path parent) throws Exception {
+        Path folder = parent.resolve("cluster");
+        Path config = folder.resolve("nodes/eu-1/node.toml");
+        Path jar = Files.createFile(parent.resolve("app.jar"));
+        ClusterPlan withJar = ClusterPlan.of(1).programs(List.of(jar));
+        LocalCluster.prepare(ClusterPlan.of(1), folder).close();
+        Files.writeString(config, Files.readString(config) + "[tracing]\none_in = 7\n");
+
+        LocalCluster.prepare(withJar, folder).close();
+        assertThat(ConfigFile.read(config).programs()).containsExactly(jar);
+        assertThat(config).content().contains("one_in = 7");
+
+        Files.writeString(config, Files.readString(config).replaceFirst(" # Each .*", ""));
+        LocalCluster.prepare(ClusterPlan.of(1), folder).close();
+        assertThat(ConfigFile.read(config).programs()).containsExactly(jar);
+        assertThatThrownBy(() -> LocalCluster.prepare(withJar, folder))
+                .hasMessageContaining("its own list of programs");
+    }
+
+    @Test
     void aProcessThatOnlyHasTheRecordedIdIsLeftAlone(@TempDir Path folder) throws Exception {
         Process bystander = new ProcessBuilder("sleep", "60").start();
         try (LocalCluster cluster = LocalCluster.prepare(ClusterPlan.of(1), folder)) {
