@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,21 @@ public final class LogFiles {
     public static long generation(Disk folder) {
         List<Name> names = names(folder);
         return names.isEmpty() ? 0 : names.getLast().generation();
+    }
+
+    /**
+     * The newest segment's file name and where its frames end, or nothing if it has no readable header. Every opening reads
+     * those bytes. What comes after them, and any older segment, may be left over.
+     */
+    public static Map<String, Long> liveTail(Disk folder, int group) {
+        List<Name> names = names(folder);
+        try (Segment newest = names.isEmpty() ? null : Segment.open(folder, names.getLast(), group)) {
+            if (newest == null) {
+                return Map.of();
+            }
+            newest.replay(_ -> {});
+            return Map.of(newest.name().toString(), newest.bytes());
+        }
     }
 
     /** Reads the segments that follow the base, up to any damage. Changes nothing but a torn tail. */

@@ -1,6 +1,8 @@
 package dev.vatline.bench.chaos.fault;
 
 import dev.vatline.cluster.Folders;
+import dev.vatline.log.file.LogFiles;
+import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -8,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class Damage {
     private static final Logger LOG = LoggerFactory.getLogger(Damage.class);
     private static final int BLOCK_BYTES = 4096;
+    private static final Pattern LOG_FILE = Pattern.compile("/replica-([0-9]+)/([^/]+)$");
 
     /** Which files to choose from. If there are none yet, any file will do. */
     enum Target {
@@ -34,7 +39,7 @@ final class Damage {
     static void inflict(Path dataFolder, Target target, RandomGenerator random) {
         try {
             List<Path> all = Folders.walk(dataFolder).stream()
-                    .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+                    .filter(path -> Files.isRegularFile(path) && liveBytes(path) > 0)
                     .toList();
             List<Path> wanted = all.stream()
                     .filter(path -> dataFolder.relativize(path).toString().contains(target.inPath))
@@ -42,7 +47,7 @@ final class Damage {
             List<Path> files = wanted.isEmpty() ? all : wanted;
             Path file = files.get(random.nextInt(files.size()));
             byte[] bytes = Files.readAllBytes(file);
-            int offset = random.nextInt(usedBytes(bytes));
+            int offset = random.nextInt(usedBytes(bytes, liveBytes(file)));
             int blockEnd = Math.min(bytes.length, offset + BLOCK_BYTES);
             String how = switch (random.nextInt(4)) {
                 case 0 -> {
@@ -71,9 +76,20 @@ final class Damage {
         }
     }
 
-    /** A file may be made longer than its contents, and damage out there would test nothing. */
-    private static int usedBytes(byte[] bytes) {
-        int used = bytes.length;
+    /** A log's files are kept and used again, and damage to what they once held would test nothing. */
+    private static int liveBytes(Path file) {
+        Matcher log = LOG_FILE.matcher(file.toString());
+        if (!log.find()) {
+            return (int) file.toFile().length();
+        }
+        return LogFiles.liveTail(RealDisk.at(file.resolveSibling("")), Integer.parseInt(log.group(1)))
+                .getOrDefault(log.group(2), 0L)
+                .intValue();
+    }
+
+    /** Nor would zeros that are written over zeros. */
+    private static int usedBytes(byte[] bytes, int liveBytes) {
+        int used = liveBytes;
         while (used > 1 && bytes[used - 1] == 0) {
             used--;
         }
