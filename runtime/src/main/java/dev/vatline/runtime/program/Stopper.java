@@ -14,16 +14,22 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.Collections;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Throws an error in another thread, as a debugger can. Only the JVM's tool interface (JVMTI) does that, so this thread
  * binds its own native methods to three of that interface's functions. Their places in the tables are those of the JNI
  * and JVMTI specifications, counted from zero.
+ *
+ * <p>The JVM lets only one tool suspend threads. So this thread then stays, and gives its tool to any copy of this class that
+ * another class loader has.
  */
 @SuppressWarnings("restricted")
-final class Stopper extends Thread {
+final class Stopper extends Thread implements LongSupplier {
     private static final int VM_GET_ENV = 6;
     private static final int JNI_VERSION = 0x00150000;
     private static final int JNI_FIND_CLASS = 6;
@@ -49,9 +55,14 @@ final class Stopper extends Thread {
 
     private static boolean isAcquired;
 
+    private final CountDownLatch tried = new CountDownLatch(1);
+    private volatile long ownTool;
     private @Nullable Throwable failure;
 
-    private Stopper() {}
+    private Stopper() {
+        super("vatline-stopper");
+        setDaemon(true);
+    }
 
     /** Throws if this JVM will not lend those powers. A debugger that was attached first keeps them to itself. */
     static synchronized void acquire() throws InterruptedException {
@@ -60,7 +71,7 @@ final class Stopper extends Thread {
         }
         Stopper stopper = new Stopper();
         stopper.start();
-        stopper.join();
+        stopper.tried.await();
         if (stopper.failure != null) {
             throw new IllegalStateException(stopper.failure.toString(), stopper.failure);
         }
@@ -90,6 +101,17 @@ final class Stopper extends Thread {
         } catch (Throwable error) {
             failure = error;
         }
+        tried.countDown();
+        while (failure == null) {
+            Thread.interrupted();
+            LockSupport.park();
+        }
+    }
+
+    /** The address of the tool that this thread opened, or zero. */
+    @Override
+    public long getAsLong() {
+        return ownTool;
     }
 
     private static native int suspend(Thread thread);
@@ -98,7 +120,7 @@ final class Stopper extends Thread {
 
     private static native int raise(@Nullable Thread thread, @Nullable Throwable error);
 
-    private static void bindAll() throws Throwable {
+    private void bindAll() throws Throwable {
         MemorySegment out = FOR_GOOD.allocate(JAVA_LONG);
         SymbolLookup jvm = SymbolLookup.libraryLookup(System.mapLibraryName("jvm"), FOR_GOOD);
         require("finding the JVM", call(jvm.findOrThrow("JNI_GetCreatedJavaVMs"), out.address(), 1, 0, 0));
@@ -106,14 +128,34 @@ final class Stopper extends Thread {
         require("opening JNI", call(function(vm, VM_GET_ENV), vm, out.address(), JNI_VERSION, 0));
         long jni = out.get(JAVA_LONG, 0);
         require("opening JVMTI", call(function(vm, VM_GET_ENV), vm, out.address(), TOOL_VERSION, 0));
-        long tool = out.get(JAVA_LONG, 0);
-        MemorySegment powers = FOR_GOOD.allocateFrom(JAVA_INT, CAN_SIGNAL_THREAD | CAN_SUSPEND, 0, 0, 0);
-        require("asking to suspend threads", call(function(tool, TOOL_ADD_CAPABILITIES), tool, powers.address(), 0, 0));
+        ownTool = out.get(JAVA_LONG, 0);
+        long tool = empoweredTool();
 
         long type = ownClass(jni);
         bind(jni, type, "suspend", tool, TOOL_SUSPEND_THREAD, Thread.class);
         bind(jni, type, "resume", tool, TOOL_RESUME_THREAD, Thread.class);
         bind(jni, type, "raise", tool, TOOL_STOP_THREAD, Thread.class, Throwable.class);
+    }
+
+    private long empoweredTool() throws Throwable {
+        long status = empower(ownTool);
+        if ((int) status != 0) {
+            for (Thread other : getAllStackTraces().keySet()) {
+                boolean isCopy = other.getClass().getName().equals(Stopper.class.getName());
+                long tool = isCopy ? ((LongSupplier) other).getAsLong() : 0;
+                if (tool != 0 && (int) empower(tool) == 0) {
+                    return tool;
+                }
+            }
+        }
+        require("asking to suspend threads", status);
+        return ownTool;
+    }
+
+    /** Succeeds again for the tool that has the powers. */
+    private static long empower(long tool) throws Throwable {
+        MemorySegment powers = FOR_GOOD.allocateFrom(JAVA_INT, CAN_SIGNAL_THREAD | CAN_SUSPEND, 0, 0, 0);
+        return call(function(tool, TOOL_ADD_CAPABILITIES), tool, powers.address(), 0, 0);
     }
 
     /** From here JNI can find only the JDK's classes by name, so it is asked for the class of the current thread. */
