@@ -3,13 +3,17 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
+import dev.vatline.runtime.program.Declarations;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
+import dev.vatline.runtime.vat.ObjectType;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -63,11 +67,12 @@ record Registry(
             throw new Refusals.ProgramExists(name);
         }
         Schema saved = Objects.requireNonNull(schemas.get(name));
-        Upgrade upgrade =
-                new Upgrade(saved, Schema.of(cache.get(digest, () -> jar).durableTypes()));
-        List<String> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
+        Collection<ObjectType> types = cache.get(digest, () -> jar).durableTypes();
+        Upgrade upgrade = new Upgrade(saved, Schema.of(types));
+        List<Upgrade.Problem> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
         if (!problems.isEmpty()) {
-            throw new Refusals.UpgradeRefused(String.join("\n", problems));
+            throw new Refusals.UpgradeRefused(
+                    problems.stream().map(new Declarations(jar, types)::show).collect(Collectors.joining("\n")));
         }
         schemas.put(name, upgrade.merged());
         jars.put(digest, jar);

@@ -55,6 +55,18 @@ public record Schema(NavigableMap<String, Part> parts) {
         return schema;
     }
 
+    static String fieldPath(String type, String field) {
+        return type + "." + field;
+    }
+
+    static String tablePath(String type, String field) {
+        return fieldPath(type, field) + "{}";
+    }
+
+    static String methodPath(String type, Role role, String method) {
+        return type + (role == Role.STEP ? "::" : ".") + method + "()";
+    }
+
     private void addClass(ObjectType type) {
         String name = type.savedName();
         List<Class<?>> outermost = RemoteType.implementedBy(type.type());
@@ -63,9 +75,10 @@ public record Schema(NavigableMap<String, Part> parts) {
                 Role.CLASS,
                 "",
                 outermost.size() == 1 ? "a class with one remote interface" : "a class with none or several");
-        type.slots().forEach((field, slot) -> addShape(name + "." + field, Role.FIELD, name, slot.shape(), List.of()));
+        type.slots()
+                .forEach((field, slot) -> addShape(fieldPath(name, field), Role.FIELD, name, slot.shape(), List.of()));
         type.tables().forEach((field, table) -> {
-            String path = name + "." + field + "{}";
+            String path = tablePath(name, field);
             add(path, Role.TABLE, name, "table");
             addShape(path + ".key", Role.KEY, path, table.keys().shape(), List.of());
             addShape(path + ".value", Role.CONTENT, path, table.values(), List.of());
@@ -74,16 +87,16 @@ public record Schema(NavigableMap<String, Part> parts) {
             if (!outermost.equals(List.of(remote))) {
                 add(name + " as " + label, Role.INTERFACE, name, "interface");
             }
-            addMethods(name + ".", Role.METHOD, name, RemoteType.of(remote));
+            addMethods(Role.METHOD, name, RemoteType.of(remote));
         });
         if (type.steps() != null) {
-            addMethods(name + "::", Role.STEP, name, type.steps());
+            addMethods(Role.STEP, name, type.steps());
         }
     }
 
-    private void addMethods(String prefix, Role role, String parent, RemoteType methods) {
+    private void addMethods(Role role, String parent, RemoteType methods) {
         methods.methods().forEach((name, method) -> {
-            String path = prefix + name + "()";
+            String path = methodPath(parent, role, name);
             add(path, role, parent, "method");
             for (int i = 0; i < method.parameters().size(); i++) {
                 addShape(

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param saved the schemas of all earlier versions, merged
  */
 public record Upgrade(Schema saved, Schema next) {
+    /** A reason to refuse. It is {@code near} the path of its part, or of the parent of a part that was removed. */
+    public record Problem(String near, String text) {}
+
     /** In each list, a type can be read as any later one. */
     private static final List<List<String>> WIDENINGS = List.of(
             List.of("byte", "short", "integer", "long", "biginteger", "bigdecimal"),
@@ -31,30 +34,34 @@ public record Upgrade(Schema saved, Schema next) {
             Set.of("boolean", "byte", "short", "int", "long", "float", "double", "char");
 
     /** The reasons to refuse it. */
-    public List<String> problems(boolean allowRemovals) {
-        List<String> problems = new ArrayList<>();
+    public List<Problem> problems(boolean allowRemovals) {
+        List<Problem> problems = new ArrayList<>();
         saved.parts().forEach((path, before) -> {
             Part after = next.parts().get(path);
             if (after != null) {
                 if (!canRead(before, after)) {
-                    problems.add(path + " was " + before.type() + " and is now " + after.type()
-                            + ", so what was saved could not be read");
+                    problems.add(new Problem(
+                            path,
+                            path + " was " + before.type() + " and is now " + after.type()
+                                    + ", so what was saved could not be read"));
                 }
             } else if (isKept(before.parent())) {
                 String problem = removal(path, before);
                 if (before.role() == Role.KEY) {
-                    problems.add(path + " is removed from a table's key, so its rows could not be found");
+                    problems.add(new Problem(
+                            before.parent(), path + " is removed from a table's key, so its rows could not be found"));
                 } else if (problem != null && !allowRemovals) {
-                    problems.add(problem + "; if you mean it, allow removals");
+                    problems.add(new Problem(before.parent(), problem + "; if you mean it, allow removals"));
                 }
             }
         });
         next.parts().forEach((path, after) -> {
             if (!saved.parts().containsKey(path) && saved.parts().containsKey(after.parent())) {
                 if (after.role() == Role.KEY) {
-                    problems.add(path + " is added to a table's key, so its rows could not be found");
+                    problems.add(
+                            new Problem(path, path + " is added to a table's key, so its rows could not be found"));
                 } else if (after.role() == Role.ARGUMENT && !after.type().endsWith("?")) {
-                    problems.add(path + " is new, and saved messages lack it: make it Optional");
+                    problems.add(new Problem(path, path + " is new, and saved messages lack it: make it Optional"));
                 }
             }
         });

@@ -47,6 +47,11 @@ public final class RemoteMethod {
         return name;
     }
 
+    /** The name in the source. */
+    public String javaName() {
+        return executable.getName();
+    }
+
     /** The name for people. */
     public String label() {
         return label;

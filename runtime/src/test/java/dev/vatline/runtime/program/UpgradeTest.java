@@ -3,6 +3,8 @@ package dev.vatline.runtime.program;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.vat.ObjectType;
+import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +46,7 @@ class UpgradeTest {
                 .replace("int day", "int day, int hour")
                 .replace("settle(int cents)", "settle(int cents, int fee)");
         assertThat(new Upgrade(SAVED, schema(next)).problems(true))
+                .map(Upgrade.Problem::text)
                 .containsExactly(
                         "app.Ledger.holds{}.value.cents was long and is now int, so what was saved could not be read",
                         "app.Ledger.owner was String and is now Instant, so what was saved could not be read",
@@ -80,13 +83,46 @@ class UpgradeTest {
         assertThat(new Upgrade(merged, schema(FIRST.replace("int balance", "int other"))).problems(false))
                 .isEmpty();
         assertThat(new Upgrade(merged, schema(FIRST.replace("int balance", "String balance"))).problems(false))
+                .map(Upgrade.Problem::text)
                 .singleElement()
                 .asString()
                 .startsWith("app.Ledger.balance was int and is now String");
     }
 
+    @Test
+    void aRefusalGivesTheLineInTheNewVersion() {
+        String next = FIRST.replace("long cents", "int cents")
+                .replace("String owner; Table", "\n@SavedAs(\"owner\") Instant since = Instant.EPOCH;\n Table")
+                .replace("Steps { void settle", "Steps { @SavedAs(\"settle\") void finish")
+                .replace("settle(int cents)", "finish(int cents)")
+                .replace("finish(int cents)", "finish(short cents)")
+                .replace("pay", "send");
+        assertThat(refusal(next))
+                .zipSatisfy(
+                        List.of(
+                                "app.Ledger (App.java:9): app.Ledger.holds{}.value.cents was long",
+                                "app.Ledger (App.java:8): app.Ledger.owner was String",
+                                "app.Ledger (App.java:6): the method app.Ledger.pay() is removed",
+                                "app.Ledger (App.java:11): app.Ledger::settle() argument 1 was int"),
+                        (line, start) -> assertThat(line).startsWith(start));
+        assertThat(refusal(FIRST.replace("Ledger", "Book")))
+                .singleElement()
+                .asString()
+                .startsWith("the class app.Ledger is removed");
+    }
+
+    private static List<String> refusal(String next) {
+        byte[] jar = Jars.compile(next);
+        Collection<ObjectType> types = LoadedProgram.load(jar).durableTypes();
+        return new Upgrade(SAVED, Schema.of(types))
+                .problems(false).stream()
+                        .map(new Declarations(jar, types)::show)
+                        .toList();
+    }
+
     private static List<String> problems(String next) {
-        return new Upgrade(SAVED, schema(next)).problems(false);
+        return new Upgrade(SAVED, schema(next))
+                .problems(false).stream().map(Upgrade.Problem::text).toList();
     }
 
     private static Schema schema(String source) {

@@ -1,0 +1,66 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.runtime.program.Schema.Part;
+import dev.vatline.runtime.value.RemoteType;
+import dev.vatline.runtime.vat.ObjectType;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Where in a jar's source the parts of its {@link Schema} are. A part inside a member is given that member's line. */
+public final class Declarations {
+    private final Places places;
+    private final Schema schema;
+    private final Map<String, Supplier<String>> byPath = new HashMap<>();
+
+    /** Reads the jar again, so it is for a refusal only. */
+    public Declarations(byte[] jar, Collection<ObjectType> types) {
+        places = new Places(Jar.programClasses(jar));
+        schema = Schema.of(types);
+        types.forEach(this::addClass);
+    }
+
+    /** The problem, after its class and line if the jar has a class that it concerns. */
+    public String show(Upgrade.Problem problem) {
+        String path = problem.near();
+        for (Part part = schema.parts().get(path);
+                part != null;
+                part = schema.parts().get(path)) {
+            Supplier<String> place = byPath.get(path);
+            if (place != null) {
+                return place.get() + ": " + problem.text();
+            }
+            path = part.parent();
+        }
+        return problem.text();
+    }
+
+    private void addClass(ObjectType type) {
+        String name = type.savedName();
+        String owner = Places.nameOf(type.type());
+        byPath.put(name, () -> places.ofClass(owner));
+        type.slots()
+                .forEach((field, slot) ->
+                        add(Schema.fieldPath(name, field), owner, slot.field().getName()));
+        type.tables()
+                .forEach((field, table) ->
+                        add(Schema.tablePath(name, field), owner, table.field().getName()));
+        type.interfaces()
+                .values()
+                .forEach(remote -> addMethods(name, Schema.Role.METHOD, owner, RemoteType.of(remote)));
+        addMethods(name, Schema.Role.STEP, owner, type.steps());
+    }
+
+    private void addMethods(String name, Schema.Role role, String owner, @Nullable RemoteType methods) {
+        if (methods != null) {
+            methods.methods()
+                    .forEach((saved, method) -> add(Schema.methodPath(name, role, saved), owner, method.javaName()));
+        }
+    }
+
+    private void add(String path, String owner, String member) {
+        byPath.put(path, () -> places.ofMember(owner, member));
+    }
+}
