@@ -44,6 +44,22 @@ group with two wiped disks and a damaged one, so the gate stays shut. With damag
 the log's random runs met it. The file's small size could tell the two apart, but that was too frail a reason to discard a log.
 The world's fault schedule does not avoid the case.
 
+## A lone founder
+
+An empty replica takes the group's founders for its voters. With one replica that is a majority, so only the map can say that the group
+has moved on.
+
+| Found by | What went wrong | Rule now |
+|---|---|---|
+| Moving a kernel away and back | The founder's folder had been deleted. It founded the kernel again and reported the move done, and the real copy could then be discarded. | With no entries anywhere, the members that are leaving must answer too. |
+| Reading that fix | It trusts the node's map. A node whose map file is damaged, or whose disk is empty, starts from the first map, in which the kernel is still its own. `FoundingTest` showed it serving that kernel empty, and a drained founder leading a second group of keepers. | A lone founder founds only under a map as new as the leading keeper's. For the keepers' own group, any other node's version will do. |
+
+Waiting for the keepers at every start would also cover an old disk, but nodes could then not restart while the keepers are down. Groups of
+three do not wait either: their founders hold each other back, and a first start would take two elections in a row.
+
+These remain, and each takes a lost disk where there is one replica, or three lost disks: an old disk with a kernel that has since moved;
+the wiped founder of a cluster that began as one node; and founders that are all wiped, and hear only from each other.
+
 ## One way to recover
 
 A failed sync, a full disk, a damaged checkpoint and a finished snapshot all end the replica's tasks, close its files and

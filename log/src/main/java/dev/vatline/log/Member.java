@@ -190,7 +190,7 @@ final class Member {
             List<Integer> absent = candidacy.absentFounders();
             String problem = "the group is new, and its first election waits for members " + absent
                     + ". Overriding the gate starts it without them.";
-            return ReplicaStatus.absent(ReplicaStatus.Role.WAITING, problem, absent);
+            return ReplicaStatus.waiting(problem, absent, 0);
         }
         Members members = log.membersAt(writer.commitIndex());
         boolean isWhole = !floor.isFarAbove(log.lastIndex())

@@ -103,8 +103,8 @@ final class OpenReplica implements Replica {
     public ReplicaStatus status() {
         return switch (phase) {
             case Serving(Member member) -> member.status();
-            case Busy(Role role, String problem) -> ReplicaStatus.absent(role, problem, List.of());
-            case Closed _ -> ReplicaStatus.absent(Role.CLOSED, "", List.of());
+            case Busy(Role role, String problem) -> ReplicaStatus.absent(role, problem);
+            case Closed _ -> ReplicaStatus.absent(Role.CLOSED, "");
             case Waiting waiting -> waiting.status();
         };
     }
@@ -122,6 +122,15 @@ final class OpenReplica implements Replica {
     @Override
     public void setRemoved(Set<Integer> members) {
         context.wishes().setRemoved(members);
+    }
+
+    @Override
+    public void setMayFound(boolean mayFound) {
+        boolean isNews = mayFound != context.wishes().mayFound();
+        context.wishes().setMayFound(mayFound);
+        if (isNews && phase instanceof Waiting) {
+            scope.run(this::tick);
+        }
     }
 
     @Override

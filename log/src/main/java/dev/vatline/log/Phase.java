@@ -19,7 +19,10 @@ sealed interface Phase {
             String problem = isBeyondRepair() && gate.awaited().isEmpty()
                     ? "there is no other replica to repair it from, so it must be restored from a backup."
                     : gate.problem();
-            return ReplicaStatus.absent(ReplicaStatus.Role.WAITING, damage + problem, gate.awaited());
+            return ReplicaStatus.waiting(
+                    damage + problem,
+                    gate.awaited(),
+                    recovery.files().log().last().term());
         }
     }
 

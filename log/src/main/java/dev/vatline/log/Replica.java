@@ -81,6 +81,12 @@ public interface Replica {
      */
     void setRemoved(Set<Integer> members);
 
+    /**
+     * States whether the members that this replica was given are recent enough to include any that have history. Until they
+     * are, a replica that finds none stays at the gate. They are, unless this says otherwise. It comes after the others.
+     */
+    void setMayFound(boolean mayFound);
+
     /** Whenever this replica leads, it hands over to this member once that has kept up for a while. */
     void setPreferredLeader(int member);
 

@@ -31,15 +31,24 @@ public record ReplicaStatus(
         long syncs) {
 
     /** The status of a replica that is taking no part. */
-    static ReplicaStatus absent(Role role, String problem, List<Integer> awaited) {
+    static ReplicaStatus absent(Role role, String problem) {
+        return absent(role, problem, List.of(), 0);
+    }
+
+    /** The term is zero if the replica has no data. */
+    static ReplicaStatus waiting(String problem, List<Integer> awaited, int term) {
+        return absent(Role.WAITING, problem, awaited, term);
+    }
+
+    private static ReplicaStatus absent(Role role, String problem, List<Integer> awaited, int term) {
         return new ReplicaStatus(
-                role, problem, awaited, 0, Replica.NOBODY, 0, 0, 0, List.of(), List.of(), List.of(), 0, 0, 0);
+                role, problem, awaited, term, Replica.NOBODY, 0, 0, 0, List.of(), List.of(), List.of(), 0, 0, 0);
     }
 
     public enum Role {
         /** It is reading its disk. */
         OPENING,
-        /** It has restarted, and waits at the gate to hear from its peers. */
+        /** It waits to hear from its peers: at the gate, or for its group's first election. */
         WAITING,
         /** It follows, but has less than it may once have acknowledged, or has no vote yet. */
         CATCHING_UP,

@@ -83,11 +83,12 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         return new PeerMessage.Leader(group, isReady ? leader : ClusterMap.NOBODY, replica.term());
     }
 
-    void follow(Seat seat, Set<Integer> removed) {
+    void follow(Seat seat, Set<Integer> removed, boolean mayFound) {
         replica.setMembers(seat.replicas());
         replica.setLeaving(seat.leaving());
         replica.setRemoved(removed);
         replica.setPreferredLeader(seat.replicas().getFirst());
+        replica.setMayFound(mayFound);
     }
 
     void receive(int member, byte[] packet) {

@@ -100,7 +100,14 @@ public final class Node implements Acceptor {
     public Connection.Listener accepted(Accepted connection) {
         return switch (connection.peer()) {
             case Peer.Node(String name) ->
-                new Greeter(connection, name, self, channels, steward::offered, shards.getFirst()::complain);
+                new Greeter(
+                        connection,
+                        name,
+                        self,
+                        channels,
+                        steward::offered,
+                        steward::peerHas,
+                        shards.getFirst()::complain);
             case Peer.Client _ -> new Doorman(this, connection);
         };
     }

@@ -37,6 +37,8 @@ final class Steward implements Keeper.Outlet {
     /** The first check-ins of a large cluster are spread out by this much for each node. */
     private static final long STAGGER_MILLIS = 5;
 
+    final Witnesses witnesses = new Witnesses();
+
     private final Node node;
     private final Shard shard;
     private final Loop loop;
@@ -99,7 +101,12 @@ final class Steward implements Keeper.Outlet {
     void received(Sender sender, PeerMessage.ForNode message) {
         Keeper keeper = keeper();
         switch (message) {
-            case PeerMessage.Here(long version) -> fetchIfNewer(sender, version);
+            case PeerMessage.Here(long version) -> {
+                if (sender.node() != self.id()) {
+                    peerHas(version);
+                }
+                fetchIfNewer(sender, version);
+            }
             case PeerMessage.Fetch(long version) -> {
                 if (self.charter().version() > version) {
                     sender.reply(new PeerMessage.CharterCopy(self.charter().encode()));
@@ -120,6 +127,9 @@ final class Steward implements Keeper.Outlet {
                 if (version <= self.charter().version()) {
                     confirmedMillis = loop.steadyMillis();
                 }
+                if (witnesses.keeperHas(version)) {
+                    tellShards();
+                }
                 sweepIfCurrent(version);
             }
             case PeerMessage.Ask(long id, byte[] request) -> {
@@ -129,6 +139,13 @@ final class Steward implements Keeper.Outlet {
                         reply -> sender.reply(new PeerMessage.Answer(id, reply.encode())));
             }
             case PeerMessage.Answer(long id, byte[] reply) -> node.desk.answered(id, AdminReply.decode(reply));
+        }
+    }
+
+    /** Another node has given the version of its charter. */
+    void peerHas(long version) {
+        if (witnesses.peerHas(version)) {
+            tellShards();
         }
     }
 
@@ -250,12 +267,16 @@ final class Steward implements Keeper.Outlet {
         self.adopt(charter);
         LOG.info("Now at version {} of the cluster's map", charter.version());
         save();
-        node.shards.forEach(each -> each.loop.execute(each::charterChanged));
+        tellShards();
         if (self.wasRemoved()) {
             whenRemoved.run();
         } else if (!wasMember) {
             checkIn();
         }
+    }
+
+    private void tellShards() {
+        node.shards.forEach(each -> each.loop.execute(each::charterChanged));
     }
 
     private void save() {

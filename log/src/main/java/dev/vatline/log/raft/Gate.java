@@ -31,6 +31,7 @@ public final class Gate {
     private List<Integer> wanted = List.of();
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
+    private boolean mayFound = true;
 
     /** @param own what this replica has, with a nonce that it has never used */
     public Gate(int self, Answer own, Peers peers) {
@@ -44,6 +45,7 @@ public final class Gate {
         wanted = wishes.members();
         leaving = wishes.leaving();
         removed = wishes.removed();
+        mayFound = wishes.mayFound();
         NavigableSet<Integer> asked = new TreeSet<>(required());
         asked.addAll(wanted);
         asked.addAll(strangers);
@@ -68,7 +70,7 @@ public final class Gate {
     }
 
     public boolean isOpen() {
-        return awaited().isEmpty() && !mayHaveLostCommits();
+        return awaited().isEmpty() && !mayHaveLostCommits() && (mayFound || !findsNoEntries());
     }
 
     /** The members whose answers are missing. A replica with no vote can have broken no promise. */
@@ -92,8 +94,14 @@ public final class Gate {
     public String problem() {
         String risk = " Overriding the gate resumes service, and loses any commits that ";
         if (!awaited().isEmpty()) {
-            return "it has restarted, and cannot know that its disk is current until members " + awaited() + " answer."
-                    + risk + "only they and a lost disk had.";
+            String doubt = own.last().term() == 0
+                    ? "it has no data, and cannot know that its group is new"
+                    : "it has restarted, and cannot know that its disk is current";
+            return doubt + " until members " + awaited() + " answer." + risk + "only they and a lost disk had.";
+        }
+        if (!mayFound && !mayHaveLostCommits()) {
+            return "it is empty, and its group may have moved away, so it waits to hear that this node's map is current."
+                    + risk + "were made elsewhere.";
         }
         return "members " + impaired() + " of " + best().members().voters()
                 + " have empty or damaged disks, so the others may lack commits." + risk + "only they had.";
@@ -133,11 +141,15 @@ public final class Gate {
             required.addAll(wanted);
         }
         // A group that moves back to its founders finds their folders empty, and must not be founded a second time.
-        if (everyone().allMatch(answer -> answer.last().term() == 0)) {
+        if (findsNoEntries()) {
             required.addAll(leaving);
         }
         required.remove(self);
         return required;
+    }
+
+    private boolean findsNoEntries() {
+        return everyone().allMatch(answer -> answer.last().term() == 0);
     }
 
     /** Whether enough disks were lost to have held a commit alone. A leader has every commit. */

@@ -10,6 +10,7 @@ public final class Wishes {
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
     private int preferredLeader = Replica.NOBODY;
+    private boolean mayFound = true;
     private boolean isRetiring;
 
     /** The voters that the group should have, or none to leave it as it is. */
@@ -35,6 +36,14 @@ public final class Wishes {
 
     public void setRemoved(Set<Integer> members) {
         removed = Set.copyOf(members);
+    }
+
+    public boolean mayFound() {
+        return mayFound;
+    }
+
+    public void setMayFound(boolean mayFound) {
+        this.mayFound = mayFound;
     }
 
     public int preferredLeader() {

@@ -157,7 +157,8 @@ public final class Health {
             return "has not started";
         }
         if (replica.role() == Role.WAITING && !replica.awaited().isEmpty()) {
-            String waiting = "has restarted, and waits to hear from " + names(replica.awaited());
+            String waiting = (replica.term() == 0 ? "has no data yet" : "has restarted") + ", and waits to hear from "
+                    + names(replica.awaited());
             return lead != null ? waiting : waiting + ". If that node is gone for good, see `vatline override --help`";
         }
         if (replica.role() == Role.CATCHING_UP || replica.role() == Role.OPENING) {

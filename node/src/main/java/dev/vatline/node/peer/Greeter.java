@@ -10,6 +10,7 @@ import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the hello of a node whose certificate was accepted, and decides whether it belongs here. */
@@ -21,6 +22,7 @@ public final class Greeter implements Connection.Listener {
     private final Self self;
     private final List<Channels> channels;
     private final Consumer<byte[]> newerCharter;
+    private final LongConsumer peersVersion;
     private final Consumer<String> complain;
     private final Loop.Timer timer;
     private boolean isFetching;
@@ -36,12 +38,14 @@ public final class Greeter implements Connection.Listener {
             Self self,
             List<Channels> channels,
             Consumer<byte[]> newerCharter,
+            LongConsumer peersVersion,
             Consumer<String> complain) {
         this.connection = connection;
         this.name = name;
         this.self = self;
         this.channels = channels;
         this.newerCharter = newerCharter;
+        this.peersVersion = peersVersion;
         this.complain = complain;
         timer = channels.getFirst().loop.schedule(PATIENCE_NANOS, connection::close);
     }
@@ -107,6 +111,7 @@ public final class Greeter implements Connection.Listener {
 
     private void admit(Member member, PeerMessage.Hello hello) {
         timer.cancel();
+        peersVersion.accept(hello.charterVersion());
         Channels owner = channels.get(hello.loop() % channels.size());
         connection.send(owner.here().encode());
         if (hello.charterVersion() > self.charter().version()) {

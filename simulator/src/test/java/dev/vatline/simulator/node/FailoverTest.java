@@ -138,6 +138,20 @@ class FailoverTest {
     }
 
     @Test
+    void statusDoesNotSayThatAReplicaWithNoDataHasRestarted() {
+        World world = World.plan().regions("east").start();
+        world.nodes().forEach(SimulatedNode::destroy);
+        world.node("east-0").restart();
+        world.node("east-1").restart();
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(new Operator(world, "east").health().problems())
+                .anyMatch(problem ->
+                        problem.startsWith("kernel 1 on east-1 has no data yet, and waits to hear from east-2"))
+                .noneMatch(problem -> problem.contains("restarted"));
+    }
+
+    @Test
     void statusNamesAReplicaThatWaitsAtTheGateAndTheOverrideResumesIt() {
         World world = World.plan().regions("east").start();
         Traffic traffic = new Traffic(world);
