@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import dev.vatline.kernel.turn.Programs;
 import dev.vatline.node.KernelOpener;
 import dev.vatline.node.Machine;
 import dev.vatline.node.Node;
@@ -56,18 +57,23 @@ final class NodeStarter {
                 founding,
                 plan.tuning,
                 machine,
-                topology -> opener(host, topology, loops.getFirst()),
+                topology -> opener(host, process, topology, loops.getFirst()),
                 bug -> engine.abort("a kernel on " + host + " threw", bug));
         host.listen(Host.addressOf(host.name()), loops.getFirst(), node);
         return node;
     }
 
-    private KernelOpener opener(Host host, Topology topology, Loop loop) {
+    private KernelOpener opener(Host host, SimulatedProcess process, Topology topology, Loop loop) {
         VatRuntime runtime =
                 new VatRuntime(topology, plan.programs, load -> loop.schedule(plan.loadTime.toNanos(), load));
         return (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
-            return plan.opener.open(id, rows, calendar.watch(runtime.programs(id, settings)), settings);
+            Programs programs = calendar.watch(runtime.programs(id, settings));
+            Programs timed = delivery -> {
+                process.compute(plan.turnTimes.apply(delivery).toNanos());
+                return programs.run(delivery);
+            };
+            return plan.opener.open(id, rows, timed, settings);
         };
     }
 }

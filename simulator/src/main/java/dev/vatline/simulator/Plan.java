@@ -3,6 +3,7 @@ package dev.vatline.simulator;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.store.Rows;
+import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
@@ -12,6 +13,7 @@ import dev.vatline.simulator.network.Delays;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public final class Plan {
     Duration fastestSync = Duration.ofNanos(200_000);
     Duration slowestSync = Duration.ofMillis(1);
     Duration loadTime = Duration.ofMillis(30);
+    Function<Delivery, Duration> turnTimes = _ -> Duration.ZERO;
     Instant startTime = Instant.parse("2030-01-01T00:00:00Z");
     Tuning tuning = Tuning.DEFAULT;
     LogTuning logTuning = LogTuning.DEFAULT;
@@ -92,7 +95,7 @@ public final class Plan {
         return this;
     }
 
-    /** Makes syncs free, as computing always is. Every time is then a sum of network delays. */
+    /** Makes syncs free, as computing is by default. Every time is then a sum of network delays. */
     public Plan instantDisks() {
         return syncTimes(Duration.ZERO, Duration.ZERO);
     }
@@ -100,6 +103,12 @@ public final class Plan {
     /** How long a node takes to load a deployed jar beside its kernels' turns. */
     public Plan loadTime(Duration time) {
         loadTime = time;
+        return this;
+    }
+
+    /** How long each turn takes. Its node does nothing else meanwhile, though its disk goes on. */
+    public Plan turnTimes(Function<Delivery, Duration> value) {
+        turnTimes = value;
         return this;
     }
 

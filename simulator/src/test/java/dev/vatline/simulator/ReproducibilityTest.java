@@ -3,7 +3,6 @@ package dev.vatline.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -18,16 +17,8 @@ class ReproducibilityTest {
     /** Identity hashes, and the order of {@code Set.of} and {@code Map.of}, differ only from one JVM to the next. */
     @Test
     void aSeedRunsTheSameInAnotherJvm() throws IOException, InterruptedException {
-        Process other = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        ReproducibilityTest.class.getName())
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-
-        assertThat(other.inputReader().readLine()).isEqualTo(fingerprints().toString());
-        assertThat(other.waitFor()).isZero();
+        assertThat(OtherJvm.run(ReproducibilityTest.class))
+                .containsExactly(fingerprints().toString());
     }
 
     static void main() {

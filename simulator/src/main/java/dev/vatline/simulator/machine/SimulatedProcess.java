@@ -19,6 +19,7 @@ public final class SimulatedProcess {
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private LongSupplier workNanos = () -> 0;
     private long wallOffsetMillis;
+    private long busyUntilNanos;
     private boolean paused;
     private boolean dead;
     private @Nullable Loop running;
@@ -49,6 +50,14 @@ public final class SimulatedProcess {
         timeline.after(0, this::runWaiting);
     }
 
+    /** Makes the running task take this much longer. Its clocks show that at once, and all its loops' tasks wait. */
+    public void compute(long nanos) {
+        if (nanos > 0) {
+            busyUntilNanos = nowNanos() + nanos;
+            timeline.at(busyUntilNanos, this::runWaiting);
+        }
+    }
+
     /** Nothing of this process ever runs again. */
     public void kill() {
         dead = true;
@@ -76,17 +85,42 @@ public final class SimulatedProcess {
         }
     }
 
+    private long nowNanos() {
+        return Math.max(timeline.nowNanos(), busyUntilNanos);
+    }
+
+    private boolean isBusy() {
+        return busyUntilNanos > timeline.nowNanos();
+    }
+
     private void after(long delayNanos, Runnable task) {
-        timeline.after(delayNanos, () -> {
-            if (!dead) {
-                waiting.add(task);
-                runWaiting();
-            }
-        });
+        fromNow(delayNanos, () -> queue(task));
+    }
+
+    /** Now, for a running task, is when it has done its computing so far. */
+    private void fromNow(long delayNanos, Runnable event) {
+        long aheadNanos = running == null ? 0 : nowNanos() - timeline.nowNanos();
+        timeline.after(Math.min(delayNanos, Long.MAX_VALUE - aheadNanos) + aheadNanos, event);
+    }
+
+    private void queue(Runnable task) {
+        if (!dead) {
+            waiting.add(task);
+            runWaiting();
+        }
+    }
+
+    /** Another thread does not wait for the loops. */
+    private void aside(Runnable task) {
+        if (isBusy() && !paused && !dead) {
+            run(task);
+        } else {
+            queue(task);
+        }
     }
 
     private void runWaiting() {
-        while (!paused && !waiting.isEmpty()) {
+        while (!paused && !isBusy() && !waiting.isEmpty()) {
             run(waiting.remove());
         }
     }
@@ -144,20 +178,21 @@ public final class SimulatedProcess {
         @Override
         public void offload(Runnable work, Consumer<@Nullable RuntimeException> then) {
             long nanos = workNanos.getAsLong();
-            after(nanos / 2, () -> {
+            Runnable task = () -> {
                 RuntimeException failure = attempt(work);
                 after(nanos - nanos / 2, () -> runAsOwner(() -> then.accept(failure)));
-            });
+            };
+            fromNow(nanos / 2, () -> aside(task));
         }
 
         @Override
         public long steadyNanos() {
-            return timeline.nowNanos();
+            return nowNanos();
         }
 
         @Override
         public long wallMillis() {
-            return wallOffsetMillis + timeline.nowNanos() / 1_000_000;
+            return wallOffsetMillis + nowNanos() / 1_000_000;
         }
 
         private static @Nullable RuntimeException attempt(Runnable work) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. Like TCP's, it can stay open for a while after the other end has gone. */
 final class Socket implements Accepted {
+    private static final long RETRY_NANOS = 1_000_000;
+
     private final SimulatedNetwork network;
     private final Host host;
     private final Stream outgoing;
@@ -20,6 +22,7 @@ final class Socket implements Accepted {
     private @Nullable Listener listener;
     private boolean closed;
     private boolean held;
+    private boolean isRetryDue;
 
     private Socket(SimulatedNetwork network, Host host) {
         this.network = network;
@@ -160,9 +163,32 @@ final class Socket implements Accepted {
         }
     }
 
+    /** A client's large packet stays unread until the listener is ready for it. The answer can be to close. */
+    private boolean mayRead(Loop reader, Listener asked) {
+        long bytes = unread.getFirst().sizeBytes();
+        if (closed
+                || bytes <= UNADMITTED_PACKET_BYTES
+                || !(peer() instanceof Peer.Client)
+                || asked.isReadyFor((int) bytes)) {
+            return true;
+        }
+        if (!isRetryDue) {
+            isRetryDue = true;
+            reader.schedule(RETRY_NANOS, () -> {
+                isRetryDue = false;
+                wake();
+            });
+        }
+        return false;
+    }
+
     @SuppressWarnings("ReferenceEquality")
     private void read(Loop reader) {
-        while (loop == reader && listener != null && !unread.isEmpty() && (!held || closed)) {
+        while (loop == reader
+                && listener != null
+                && !unread.isEmpty()
+                && (!held || closed)
+                && mayRead(reader, listener)) {
             Segment segment = unread.removeFirst();
             unreadBytes -= segment.sizeBytes();
             switch (segment) {

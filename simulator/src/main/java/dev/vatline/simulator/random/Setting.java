@@ -41,6 +41,9 @@ public record Setting(
     /** Programs this slow are still busy when elections end and damaged nodes come back. */
     private static final int SLOW_PACE_MILLIS = 700;
 
+    private static final long QUICK_TURN_NANOS = 200_000;
+    private static final long SLOW_TURN_NANOS = 20_000_000;
+
     private static final Caps LOW_SOFT_LIMIT = new Caps(1000, Long.MAX_VALUE, Long.MAX_VALUE, 10_000, 100_000);
     private static final Caps LOW_CAPS = new Caps(2000, 4000, Long.MAX_VALUE, 50_000, 100_000);
     private static final List<String> REGIONS = List.of("east", "west", "south");
@@ -85,6 +88,11 @@ public record Setting(
         return seed % 4 == 0 && !isTimed;
     }
 
+    /** Slow turns end a driver's steps early, and have it put brief work first. */
+    boolean hasSlowTurns() {
+        return seed % 7 < 2 && !isTimed;
+    }
+
     List<String> regionNames() {
         return REGIONS.subList(0, regions);
     }
@@ -105,6 +113,11 @@ public record Setting(
             plan.delays(TIMED_DELAY, TIMED_DELAY).instantDisks().kernelsPerNode(1);
         } else if (dice.nextInt(3) > 0) {
             plan.logTuning(LogTuning.TINY);
+        }
+        if (hasSlowTurns()) {
+            SplittableRandom times = new SplittableRandom(seed * 41);
+            plan.turnTimes(
+                    _ -> Duration.ofNanos(times.nextLong(times.nextInt(4) == 0 ? SLOW_TURN_NANOS : QUICK_TURN_NANOS)));
         }
         Tuning tuning = chores.contains(Chore.REBUILD) ? HASTY : Tuning.DEFAULT;
         plan.tuning(!isTimed && seed % 3 == 1 ? tuning.with(Crowding.Threshold.TINY) : tuning);
