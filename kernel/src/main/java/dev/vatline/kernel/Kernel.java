@@ -51,7 +51,8 @@ public interface Kernel {
     void clientDisconnected(long connection);
 
     /** Does about {@code budget} turns and other small steps, and returns whether more are ready.
-     * It stops early when the batch is full, and then does no more until it is sealed.
+     * It stops early when the batch is full, and then does no more until it is sealed. Heavy work that its
+     * {@link Pressure} does not admit is not ready.
      */
     boolean work(int budget);
 

@@ -12,6 +12,7 @@ import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Stint;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
@@ -111,25 +112,25 @@ final class Machine implements Kernel {
             protocol.router.endStep();
         }
         for (int steps = 0; steps < budget && !agenda.isEmpty() && !store.isBatchFull(); steps++) {
-            Agenda.Task task = pressure.wantsOnlyBriefWork() ? agenda.takeBrief() : agenda.take();
+            boolean admitsHeavy = pressure.admitsHeavyWork();
+            Agenda.Task task = pressure.wantsOnlyBriefWork() ? agenda.takeBrief() : agenda.take(admitsHeavy);
             if (task == null) {
                 break;
             }
-            switch (task.kind()) {
-                case VAT -> {
-                    hosting.lookahead.beforeSlice(task.subject());
-                    steps += hosting.scheduler.run(task.subject(), budget - steps, pressure) - 1;
-                }
-                case PLACE -> protocol.forwarding.drain(task.subject());
-                case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
-                case LINGERING -> protocol.retirement.review((int) task.subject());
+            if (!admitsHeavy && looksHeavy(task)) {
+                agenda.putOff(task);
+                continue;
             }
-            protocol.router.endStep();
-            if (pressure.isLate()) {
+            Stint stint = new Stint(store);
+            steps += run(task, budget - steps) - 1;
+            if (stint.isHeavy()) {
+                pressure.didHeavyWork(stint.bytes());
+            }
+            if (pressure.isLate() || (stint.isHeavy() && !pressure.admitsHeavyWork())) {
                 break;
             }
         }
-        return !agenda.isEmpty() || alarms.dueMillis() <= store.timeMillis();
+        return agenda.hasTask(pressure.admitsHeavyWork()) || alarms.dueMillis() <= store.timeMillis();
     }
 
     @Override
@@ -230,6 +231,30 @@ final class Machine implements Kernel {
         boolean isBroken = hosting.breaking.apply(order);
         protocol.router.endStep();
         return isBroken;
+    }
+
+    private boolean looksHeavy(Agenda.Task task) {
+        return switch (task.kind()) {
+            case VAT -> hosting.scheduler.wasHeavy(task.subject());
+            case PLACE -> protocol.forwarding.hasLongQueue(task.subject());
+            case POSITION, SEAM, POSTPONED, LINGERING -> false;
+        };
+    }
+
+    /** Returns how many steps the task counts as. */
+    private int run(Agenda.Task task, int budget) {
+        int steps = 1;
+        switch (task.kind()) {
+            case VAT -> {
+                hosting.lookahead.beforeSlice(task.subject());
+                steps = hosting.scheduler.run(task.subject(), budget, pressure);
+            }
+            case PLACE -> protocol.forwarding.drain(task.subject());
+            case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
+            case LINGERING -> protocol.retirement.review((int) task.subject());
+        }
+        protocol.router.endStep();
+        return steps;
     }
 
     private void noteLazyChanges() {

@@ -14,10 +14,13 @@ public interface Pressure {
         return false;
     }
 
-    /** Whether the disk is falling behind, so that before long everything would have to wait for it. */
-    default boolean isStrained() {
-        return false;
+    /** Whether work that sends or saves much may go on now. If not, it is put off, and the rest goes ahead. */
+    default boolean admitsHeavyWork() {
+        return true;
     }
+
+    /** Hears of each task that turned out to be heavy. */
+    default void didHeavyWork(long bytes) {}
 
     /** What has been put out for one client, and is waiting for its socket. */
     default long unwrittenBytes(long connection) {

@@ -13,7 +13,7 @@ final class Link {
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final int DOUBTFUL_WINDOW_BYTES = 64 << 10;
-    private static final int PACKET_BYTES = 1 << 20;
+    private static final int PACKET_BYTES = 256 << 10;
     private static final int FRAME_COST_BYTES = 400;
     private static final int MAX_DOUBLINGS = 2;
     private static final int REPLY_BYTES = 1 << 20;

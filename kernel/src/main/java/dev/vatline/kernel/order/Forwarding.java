@@ -7,6 +7,7 @@ import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Stint;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Limits;
@@ -67,7 +68,8 @@ public final class Forwarding {
                     new Alarms.Alarm(Alarms.Kind.PLACE, Names.NONE, promise, 0));
             return;
         }
-        for (int i = 0; i < STEP_FRAMES && (i == 0 || !store.isBatchFull()); i++) {
+        Stint stint = new Stint(store);
+        for (int i = 0; i < STEP_FRAMES && !stint.isHeavy(); i++) {
             if (!place.held.isEmpty()) {
                 forward(promise, place, places.takeHeld(promise, place));
             } else if (!place.watchers.isEmpty()) {
@@ -76,6 +78,11 @@ public final class Forwarding {
         }
         place.isScheduled = false;
         places.tend(promise, place);
+    }
+
+    public boolean hasLongQueue(long promise) {
+        Place place = places.edit(promise);
+        return place != null && place.held.length() > STEP_FRAMES;
     }
 
     void call(Call call, Place place) {

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.store;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +29,7 @@ public final class Agenda {
 
     private static final int USUAL_LANE = 0;
     private static final int BRIEF_LANE = 1;
+    private static final int PUT_OFF_LANE = 2;
 
     /** After this many brief tasks in a row, a usual one has its turn. */
     private static final int MOST_BRIEF_TASKS = 8;
@@ -62,21 +62,30 @@ public final class Agenda {
         briefTasks = MOST_BRIEF_TASKS;
     }
 
+    /** Keeps a heavy task whose turn has come. It goes before the usual lane when heavy work is next admitted. */
+    public void putOff(Task task) {
+        add(PUT_OFF_LANE, task);
+    }
+
     public boolean isEmpty() {
         return table.size() == 0;
     }
 
-    public @Nullable Task takeBrief() {
-        briefTasks = 0;
-        return spans.peek(BRIEF_LANE, 0) == null ? null : take();
+    public boolean hasTask(boolean admitsHeavy) {
+        return admitsHeavy ? !isEmpty() : has(USUAL_LANE) || has(BRIEF_LANE);
     }
 
-    public Task take() {
-        int lane = briefTasks < MOST_BRIEF_TASKS ? BRIEF_LANE : USUAL_LANE;
+    public @Nullable Task takeBrief() {
+        briefTasks = 0;
+        return has(BRIEF_LANE) ? take(false) : null;
+    }
+
+    public @Nullable Task take(boolean admitsHeavy) {
+        int other = admitsHeavy && has(PUT_OFF_LANE) ? PUT_OFF_LANE : USUAL_LANE;
+        int lane = (briefTasks < MOST_BRIEF_TASKS && has(BRIEF_LANE)) || !has(other) ? BRIEF_LANE : other;
         Span span = spans.edit(lane, 0);
         if (span == null) {
-            lane = BRIEF_LANE + USUAL_LANE - lane;
-            span = Objects.requireNonNull(spans.edit(lane, 0));
+            return null;
         }
         briefTasks = lane == BRIEF_LANE ? briefTasks + 1 : 0;
         Task task = tasks.pop(lane, span);
@@ -84,6 +93,10 @@ public final class Agenda {
             spans.remove(lane, 0);
         }
         return task;
+    }
+
+    private boolean has(int lane) {
+        return spans.peek(lane, 0) != null;
     }
 
     private void add(int lane, Task task) {

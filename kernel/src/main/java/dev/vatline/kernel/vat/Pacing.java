@@ -1,6 +1,5 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Call;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pacing {
     private static final long MOST_LINK_WAIT_MILLIS = 2_000;
-    private static final long MOST_DISK_WAIT_MILLIS = 100;
 
     /** An object that is in debt, or has work left from when it was. It always has one alarm or one notice to come. */
     static final class Pace {
@@ -81,11 +79,11 @@ final class Pacing {
     }
 
     /**
-     * Makes a vat wait if it is likely to start a burst on a crowded link or a strained disk, and returns whether it did.
+     * Makes a vat wait if it is likely to start a burst on a crowded link, and returns whether it did.
      * Debts come only after a turn, so many vats that start at once would each put one turn ahead of everyone else's
-     * frames. And answers and rows make no debts, so a vat that is lavish with those is slowed only here.
+     * frames. And answers make no debts, so a vat that is lavish with those is slowed only here.
      */
-    boolean defers(Vat vat, Pressure pressure) {
+    boolean defers(Vat vat) {
         Habits habits = vat.habits;
         long nowMillis = store.timeMillis();
         int kernel = habits.burstKernel(nowMillis);
@@ -94,8 +92,7 @@ final class Pacing {
                 : protocol.links.isCrowded(kernel) && !protocol.connections.isLarge(vat.id, kernel);
         habits.waitingSinceMillis = habits.waitingSinceMillis == 0 ? nowMillis : habits.waitingSinceMillis;
         long waitedMillis = nowMillis - habits.waitingSinceMillis;
-        if ((mayBurst && waitedMillis < MOST_LINK_WAIT_MILLIS)
-                || (habits.wasHeavy() && waitedMillis < MOST_DISK_WAIT_MILLIS && pressure.isStrained())) {
+        if (mayBurst && waitedMillis < MOST_LINK_WAIT_MILLIS) {
             postpone(vat, Links.CROWDED_MILLIS);
             return true;
         }

@@ -6,6 +6,7 @@ import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Stint;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.turn.Names;
@@ -15,9 +16,6 @@ import java.util.Objects;
 /** Gives a vat its share of the kernel: a few notices and pieces of mail, in the order that the promises require. */
 public final class Scheduler {
     private static final int SLICE_STEPS = 16;
-
-    /** A slice also ends after this many rows, so a vat with heavy turns gets fewer of them. */
-    private static final int SLICE_EFFORT = 256;
 
     /** How often a vat looks whether its program has been loaded. */
     private static final long LOADING_MILLIS = 25;
@@ -59,10 +57,10 @@ public final class Scheduler {
             pacing.postpone(vat, LOADING_MILLIS);
             return 1;
         }
-        if (pacing.defers(vat, pressure)) {
+        if (pacing.defers(vat)) {
             return 1;
         }
-        long effortLimit = store.effort() + SLICE_EFFORT;
+        Stint stint = new Stint(store);
         int steps = 0;
         boolean hasMore;
         boolean isHeavy;
@@ -70,7 +68,7 @@ public final class Scheduler {
             hasMore = vat.isEnding ? ending.step(vat) : step(vat);
             protocol.router.endStep();
             steps++;
-            isHeavy = store.effort() >= effortLimit;
+            isHeavy = stint.isHeavy();
         } while (hasMore && !isHeavy && steps < Math.min(budget, SLICE_STEPS) && !pressure.isLate());
         pacing.noteBurst(vat);
         vat.habits.ran(isHeavy, !hasMore);
@@ -79,6 +77,10 @@ public final class Scheduler {
             vats.wakeAgain(vat);
         }
         return isHeavy ? SLICE_STEPS : steps;
+    }
+
+    public boolean wasHeavy(long id) {
+        return vats.edit(id).habits.wasHeavy();
     }
 
     public void ring(Alarms.Alarm alarm) {

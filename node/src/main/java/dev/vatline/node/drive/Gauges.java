@@ -23,9 +23,9 @@ final class Gauges implements Pressure {
     private static final int LARGE_BACKLOG_BYTES = 16 << 10;
 
     final Respite respite = new Respite();
+    final Ration ration;
 
     private final Loop loop;
-    private final Leadership leadership;
     private final Map<Long, KernelDriver.Client> clients;
 
     /** A client that has been disconnected stays here until its backlog is gone. */
@@ -37,7 +37,7 @@ final class Gauges implements Pressure {
 
     Gauges(Loop loop, Leadership leadership, Map<Long, KernelDriver.Client> clients) {
         this.loop = loop;
-        this.leadership = leadership;
+        ration = new Ration(loop, leadership);
         this.clients = clients;
     }
 
@@ -80,8 +80,13 @@ final class Gauges implements Pressure {
     }
 
     @Override
-    public boolean isStrained() {
-        return leadership.isStrained();
+    public boolean admitsHeavyWork() {
+        return ration.hasRoom();
+    }
+
+    @Override
+    public void didHeavyWork(long bytes) {
+        ration.spend(bytes);
     }
 
     @Override

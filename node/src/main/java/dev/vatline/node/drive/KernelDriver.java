@@ -42,7 +42,6 @@ public final class KernelDriver {
     /** How much input may wait in memory for a log that is not keeping up. */
     private static final long MAX_UNSEALED_BYTES = 16 << 20;
 
-    private static final long BULK_UNSEALED_BYTES = 1 << 20;
     private static final int SMALL_PACKET_BYTES = 16 << 10;
     private static final int RESUMED_CLIENTS = 2;
     private static final int PACKET_OVERHEAD_BYTES = 64;
@@ -76,6 +75,7 @@ public final class KernelDriver {
     private final Outlet outlet;
     private final Recorder recorder;
     private final Gauges gauges;
+    private final Ration clientRation;
     private final Gathering gathering = new Gathering();
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final Set<Long> heldBack = new LinkedHashSet<>();
@@ -84,7 +84,6 @@ public final class KernelDriver {
     private List<Runnable> afterNextSeal = new ArrayList<>();
     private long lastConnection;
     private long unsealedBytes;
-    private long unsealedClientBytes;
 
     private boolean isStepQueued;
     private boolean isWaitingForLog;
@@ -101,6 +100,7 @@ public final class KernelDriver {
         this.outlet = outlet;
         this.recorder = recorder;
         gauges = new Gauges(loop, leadership, clients);
+        clientRation = new Ration(loop, leadership);
         kernel.observe(recorder);
         kernel.heed(gauges);
         queueStep();
@@ -131,7 +131,7 @@ public final class KernelDriver {
 
     /** Whether a client's large packet can be taken now, and not keep small ones waiting for long. */
     public boolean hasRoomForBulk() {
-        return unsealedClientBytes < BULK_UNSEALED_BYTES && hasRoom();
+        return clientRation.hasRoom() && hasRoom();
     }
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
@@ -154,10 +154,11 @@ public final class KernelDriver {
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
-        unsealedClientBytes += packet.length;
+        boolean isBulk = packet.length > SMALL_PACKET_BYTES;
+        clientRation.spend(isBulk ? packet.length : 0);
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
         tell(_ -> {
-            boolean hasRoom = packet.length > SMALL_PACKET_BYTES ? hasRoomForBulk() : hasRoom();
+            boolean hasRoom = isBulk ? hasRoomForBulk() : hasRoom();
             Client client = hasRoom && !kernel.isClientAhead(connection) ? null : clients.get(connection);
             if (client != null && heldBack.add(connection)) {
                 client.holdBack(true);
@@ -282,9 +283,10 @@ public final class KernelDriver {
         gauges.startStep();
         gauges.respite.startStep(loop.steadyNanos(), gathering.isCommitting());
         boolean hasMoreWork = kernel.work(STEP_BUDGET);
-        if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || !hasRoomForBulk()) {
+        boolean isFull = gauges.ration.isSpent() || clientRation.isSpent() || !hasRoom();
+        if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || isFull) {
             long gatherNanos = gathering.remainingNanos(loop.steadyNanos());
-            isWaitingForLog = gatherNanos > 0 && !hasMoreWork && hasRoom();
+            isWaitingForLog = gatherNanos > 0 && !hasMoreWork && !isFull;
             if (isWaitingForLog) {
                 wakeWithin(gatherNanos);
             } else {
@@ -298,7 +300,7 @@ public final class KernelDriver {
         } else if (hasMoreWork) {
             queueStep();
         } else if (!isWaitingForLog) {
-            long dueMillis = kernel.millisUntilDue();
+            long dueMillis = heldBack.isEmpty() || hasRoomForBulk() ? kernel.millisUntilDue() : 0;
             if (dueMillis != Long.MAX_VALUE) {
                 wakeWithin(Math.clamp(dueMillis, 1, MAX_SLEEP_MILLIS) * 1_000_000);
             }
@@ -321,7 +323,8 @@ public final class KernelDriver {
         }
         List<Runnable> then = waiting;
         unsealedBytes = 0;
-        unsealedClientBytes = 0;
+        gauges.ration.sealed();
+        clientRation.sealed();
         gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs.size());
         Runnable record = recorder.seal();
         Runnable committed = () -> {
@@ -351,6 +354,8 @@ public final class KernelDriver {
 
     private void release(List<Output> outputs, List<Runnable> then) {
         gathering.committed();
+        isWaitingForLog |= gauges.ration.committed();
+        isWaitingForLog |= clientRation.committed();
         if (isStopped) {
             return;
         }
