@@ -69,10 +69,10 @@ final class NodeStarter {
         return (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
             Programs programs = calendar.watch(runtime.programs(id, settings));
-            Programs timed = delivery -> {
+            Programs timed = programs.runningWith(delivery -> {
                 process.compute(plan.turnTimes.apply(delivery).toNanos());
                 return programs.run(delivery);
-            };
+            });
             return plan.opener.open(id, rows, timed, settings);
         };
     }
