@@ -117,6 +117,33 @@ class CapsTest {
         assertThat(errorOf(client.ask(ann, "direct", sink))).isEqualTo("ConnectionCut");
     }
 
+    /** The promise's home is kernel 0, but its calls now go to kernel 2. The cut comes before the waits. */
+    @Test
+    void waitsOnASettledPromiseConcernTheConnectionToItsValue() {
+        script.on("flood", play -> {
+            numbered("m", 60)
+                    .forEach(text -> play.act(new Act.Send(play.argument(0), padded(text, MESSAGE_BYTES), Names.NONE)));
+            long room = play.delivery.fresh(Names.Kind.PROMISE);
+            play.act(new Act.AwaitRoom(play.argument(1), room));
+            play.await(room, value("room"));
+        });
+        script.on(
+                "fear",
+                play -> play.act(new Act.AwaitCut(
+                        play.delivery.fresh(Names.Kind.RECORD), play.self(), value("cut"), play.argument(0))));
+        script.on("make", play -> play.returns(play.makeObject()));
+        client.resolve(later, client.ask(sink, "make").references()[0]);
+        script.settle();
+        script.rig.network.freeze(1, 2, 11_000);
+        client.tell(ann, "flood", sink, later.promise());
+        client.tell(ann, "fear", later.promise());
+        script.rig.clock.runFor(10_000);
+        assertThat(script.seen).containsExactly("cut");
+
+        script.rig.clock.runFor(5000);
+        assertThat(script.seen).endsWith("room");
+    }
+
     @Test
     void aLinkThatIsFullCutsEveryConnectionOnItUntilItClears() {
         script.on("large", play -> play.act(new Act.Send(play.argument(0), padded("m", 1_100_000), Names.NONE)));

@@ -128,6 +128,31 @@ class LargeNumbersTest {
     }
 
     @Test
+    void receivingAnIdleObjectSendsNothingToItsHome() {
+        script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
+        script.settle();
+        script.rig.network.freeze(1, 2, 5000);
+        client.tell(bob, "keep", cy);
+        script.rig.clock.runFor(2000);
+        assertThat(script.kernel(1).census().unacknowledgedFrames()).isZero();
+    }
+
+    /** Bob is the third to hold it, so he has little weight and asks for more. */
+    @Test
+    void aGiverThatStillHasWeightDoesNotMakeItsRecipientWaitForARefill() {
+        script.on("make", play -> play.returns(play.makeObject()));
+        script.on("first", play -> play.tell(play.argument(0), "second", play.self(), play.argument(1)));
+        script.on("second", play -> play.tell(play.argument(0), "use", play.argument(1)));
+        script.on("use", play -> play.tell(play.argument(0), "used"));
+        long object = client.ask(cy, "make").references()[0];
+        script.settle();
+        script.rig.network.freeze(1, 2, 5000);
+        client.tell(ann, "first", bob, object);
+        script.rig.clock.runFor(120);
+        assertThat(script.seen).containsExactly("used");
+    }
+
+    @Test
     void aHolderThatIsGivenAnObjectManyTimesKeepsOneEntry() {
         script.on("keep", play -> play.act(new Act.Save(play.self(), value("", play.argument(0)))));
         script.on(
@@ -136,6 +161,25 @@ class LargeNumbersTest {
         client.tell(cy, "give", bob);
         script.settle();
         assertThat(script.kernel(1).census().objectHandles()).isEqualTo(2);
+    }
+
+    @Test
+    void oneAcknowledgmentRetiresAnyNumberOfLingeringEntries() {
+        script.on(
+                "give",
+                play -> play.tell(
+                        play.argument(0),
+                        "use",
+                        LongStream.range(0, 500).map(_ -> play.makeObject()).toArray()));
+        script.on(
+                "use",
+                play -> LongStream.of(play.delivery.message().references()).forEach(each -> play.tell(each, "used")));
+        script.settle();
+        long handles = script.kernel(1).census().objectHandles();
+        client.tell(cy, "give", bob);
+        script.settle();
+        assertThat(script.seen).hasSize(500);
+        assertThat(script.kernel(1).census().objectHandles()).isEqualTo(handles);
     }
 
     @Test
@@ -224,7 +268,11 @@ class LargeNumbersTest {
                 .map(_ -> client.call(ann, value("large")))
                 .toArray();
         LongStream.of(results).forEach(client::await);
-        Outcome.Failure failure = (Outcome.Failure) client.ask(ann, "echo", results);
+        Outcome.Failure failure = (Outcome.Failure) client.await(
+                client.call(ann, new Value(padded("echo", 20_000).bytes(), results)));
+        assertThat(script.kernel(0).backlogs(1))
+                .as("what is still charged for it")
+                .isEmpty();
         assertThat(failure.type()).isEqualTo("TooLarge");
         assertThat(failure.certainty()).isEqualTo(Outcome.Certainty.NOT_RUN);
     }

@@ -1,5 +1,7 @@
 package dev.vatline.kernel;
 
+import static dev.vatline.kernel.rig.Wording.numbered;
+import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,12 +9,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.kernel.bytes.MalformedException;
 import dev.vatline.kernel.rig.Line;
 import dev.vatline.kernel.rig.MemoryRows;
+import dev.vatline.kernel.rig.Network;
+import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.rig.Wording;
 import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.kernel.turn.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -71,6 +76,60 @@ class LinksTest {
     }
 
     @Test
+    void aSilentPeerIsSentOnlyALittleAgainUntilItAnswers() {
+        numbered("m", 20).forEach(text -> call(1, padded(text, 10_000), 0));
+        List<Output.ForKernel> again = step(sender, SETTINGS.resendMillis());
+        assertThat(again.stream().mapToInt(each -> each.packet().length).sum()).isBetween(10_000, 100_000);
+
+        again.forEach(each -> receiver.receive(0, each.packet()));
+        step(receiver, 0).forEach(answer -> sender.receive(1, answer.packet()));
+        step(sender, SETTINGS.resendMillis()).forEach(rest -> receiver.receive(0, rest.packet()));
+        step(receiver, 0);
+        assertThat(seen).hasSize(20);
+    }
+
+    @Test
+    void anAcknowledgmentOfSomeFramesGivesTheRestAWholeTimeout() {
+        receiver.receive(0, call("m1"));
+        call("m2");
+        long heardMillis = SETTINGS.quietAcknowledgmentMillis();
+        step(sender, heardMillis);
+        sender.receive(1, step(receiver, heardMillis).getFirst().packet());
+
+        assertThat(step(sender, heardMillis + SETTINGS.resendMillis() - 1)).isEmpty();
+        assertThat(step(sender, heardMillis + SETTINGS.resendMillis())).isNotEmpty();
+    }
+
+    @Test
+    void allLinksTogetherHaveOnlyTheirShareOfTheHeapOnItsWay() {
+        Caps caps = Caps.DEFAULT.forHeap(64 << 20, 8);
+        Script script = new Script(SETTINGS.with(caps));
+        long[] targets = {script.vat("bob", 1), script.vat("cy", 2)};
+        script.settle();
+        long before = script.rig.network.bytes();
+        List<String> calls = numbered("m", 40);
+        for (int i = 0; i < calls.size(); i++) {
+            script.client.send(new Act.Send(targets[i / 20], padded(calls.get(i), 70_000), Names.NONE));
+        }
+        script.rig.clock.runFor(Network.DELAY_MILLIS);
+        assertThat(script.rig.network.bytes() - before).isLessThan(3 * caps.leavingBytes());
+
+        script.rig.clock.runFor(10_000);
+        assertThat(script.seen).containsExactlyInAnyOrderElementsOf(calls);
+        script.finish();
+    }
+
+    @Test
+    void eachLinkTimesOutAtItsOwnTime() {
+        call(2, value("m"), 0);
+        call(1, value("m"), SETTINGS.resendMillis() / 2);
+
+        assertThat(step(sender, SETTINGS.resendMillis()))
+                .extracting(Output.ForKernel::peer)
+                .containsExactly(2);
+    }
+
+    @Test
     void aNewRouteIsTriedAtOnce() {
         call("m");
         sender.routeChanged(1);
@@ -107,10 +166,15 @@ class LinksTest {
     }
 
     private byte[] call(String text) {
-        Act send = new Act.Send(Names.host(1), value(text), Names.NONE);
+        return call(1, value(text), 0);
+    }
+
+    private byte[] call(int kernel, Value message, long millis) {
+        sender.setTime(millis, millis);
+        Act send = new Act.Send(Names.host(kernel), message, Names.NONE);
         sender.receiveFromClient(
                 1, FromClient.encode(List.of(new FromClient.Request(++requests, List.of(send), null, null))));
-        return step(sender, 0).getFirst().packet();
+        return step(sender, millis).getFirst().packet();
     }
 
     private static List<Output.ForKernel> step(Kernel kernel, long millis) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.kernel.rig.Caller;
+import dev.vatline.kernel.rig.Network;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.session.Event;
 import dev.vatline.kernel.turn.Act;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Meetings of events that random runs reach too seldom to rely on. */
 class RareOrdersTest {
@@ -30,11 +33,21 @@ class RareOrdersTest {
         script.finish();
     }
 
-    @Test
-    void aSettledPromiseLingersUntilItsDirectCallsHavePassed() {
-        script.on("use", play -> play.tell(play.argument(0), "m " + play.number()));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSettledPromiseLingersUntilItsDirectCallsHavePassed(boolean isAwaited) {
+        script.on("answered", _ -> {});
+        script.on("use", play -> {
+            if (isAwaited) {
+                play.await(play.call(play.argument(0), value("m " + play.number())), value("answered"));
+            } else {
+                play.tell(play.argument(0), "m " + play.number());
+            }
+        });
         script.on("pass", play -> play.tell(play.argument(0), "use 1", play.argument(1)));
         script.rig.network.freeze(2, 1, 500);
+        // Or the answer would be waiting when the unresolved copy came, and settle it before bob's turn.
+        script.rig.network.freeze(2, 0, 1000);
         script.rig.network.freeze(1, 2, 3000);
         Act.MakePromise made = client.makePromise();
         client.tell(cy, "pass", bob, made.promise());
@@ -42,6 +55,29 @@ class RareOrdersTest {
         client.resolve(made, cy);
         client.await(made.promise());
         client.tell(bob, "use 0", made.promise());
+        script.settle();
+        assertThat(script.seen).isEqualTo(numbered("m", 2));
+    }
+
+    /** The last holder learns the value from a settled copy, so no answer to a watch puts it behind the first call. */
+    @Test
+    void aPromiseThatIsPassedOnUncalledStillFollowsItsFirstHoldersCalls() {
+        long middle = script.vat("middle", 1);
+        long last = script.vat("last", 1);
+        script.on("start", play -> {
+            play.tell(play.argument(0), "m 0");
+            play.tell(play.argument(1), "pass", play.argument(2), play.argument(0));
+        });
+        script.on("pass", play -> play.tell(play.argument(0), "keep", play.argument(1)));
+        script.on("keep", play -> play.act(new Act.Save(play.self(), play.delivery.message())));
+        script.on("use", play -> play.tell(play.argument(0), "m 1"));
+        Act.MakePromise made = client.makePromise();
+        script.rig.network.freeze(1, 0, 3000);
+        client.tell(bob, "start", made.promise(), middle, last);
+        script.rig.clock.runFor(100);
+        client.resolve(made, cy);
+        client.await(made.promise());
+        client.tell(last, "use", made.promise());
         script.settle();
         assertThat(script.seen).isEqualTo(numbered("m", 2));
     }
@@ -61,6 +97,46 @@ class RareOrdersTest {
         client.tell(bob, "lend", cy);
         script.settle();
         assertThat(script.rig.total(Census::promiseEntries)).isZero();
+    }
+
+    /** Ann closes a ring of bob's promise and cy's. Her last watch is withdrawn before her resolution arrives. */
+    @Test
+    void aCycleThatClosesAfterItsLastWatchHasGoneIsStillBroken() {
+        long ann = script.vat("ann", 0);
+        script.on("second", play -> {
+            Act.MakePromise made = play.makePromise();
+            play.tell(play.argument(0), "first", play.argument(1), made.resolver(), made.promise());
+        });
+        script.on("first", play -> {
+            Act.MakePromise made = play.makePromise();
+            play.act(new Act.Resolve(made.resolver(), new Outcome.Reference(play.argument(2))));
+            play.tell(play.argument(0), "tie", play.argument(1), made.promise());
+        });
+        script.on("tie", play -> {
+            script.rig.network.freeze(0, 2, 2000);
+            play.act(new Act.Resolve(play.argument(0), new Outcome.Reference(play.argument(1))));
+        });
+        client.tell(cy, "second", bob, ann);
+        script.settle();
+        assertThat(script.rig.total(Census::promiseEntries)).isZero();
+    }
+
+    @Test
+    void aSenderHearsThatItsParkedCallHasPassedWithoutAskingAgain() {
+        script.on("use", play -> play.tell(play.argument(0), "second"));
+        script.settle();
+        long handles = script.kernel(1).census().objectHandles();
+        script.rig.network.freeze(0, 2, 4000);
+        client.tell(cy, "first");
+        client.tell(bob, "use", cy);
+        script.rig.clock.runFor(4000);
+        assertThat(script.kernel(1).census().objectHandles())
+                .as("with the one that lingers")
+                .isEqualTo(handles + 1);
+
+        script.rig.clock.runFor(Settings.DEFAULT.quietAcknowledgmentMillis() + 2 * Network.DELAY_MILLIS);
+        assertThat(script.seen).containsExactly("first", "second");
+        assertThat(script.kernel(1).census().objectHandles()).isEqualTo(handles);
     }
 
     @Test

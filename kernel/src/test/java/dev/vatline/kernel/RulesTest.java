@@ -58,6 +58,16 @@ class RulesTest {
     }
 
     @Test
+    void aVatCannotUseWhatItHasLetGoWhileItsEntryLingers() {
+        long far = script.vat("far", 2);
+        script.on("use", play -> play.tell(play.argument(0), "used"));
+        script.rig.network.freeze(1, 2, 5000);
+        client.ask(ann, "use", far);
+
+        assertIllegal(play -> play.tell(far, "hello"));
+    }
+
+    @Test
     void aVatMakesOnlyFreshNamesOfTheRightKindAndEachOnce() {
         assertIllegal(play -> play.act(new Act.MakeObject(bob)));
         assertIllegal(play -> play.act(new Act.Await(Names.systemVat(1), ann, MESSAGE, new long[0], 1, 0)));
