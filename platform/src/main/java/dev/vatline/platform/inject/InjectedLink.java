@@ -29,6 +29,9 @@ public final class InjectedLink extends ChannelDuplexHandler {
 
     private static final long CUT_RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(Injection.STALE_MILLIS);
 
+    /** Linux lets a timer ring this late. One that rings early releases nothing, and is set again. */
+    private static final long EARLY_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
+
     /** Bytes, or with none, the end of the stream. */
     private record Cargo(@Nullable ByteBuf bytes) {}
 
@@ -233,7 +236,7 @@ public final class InjectedLink extends ChannelDuplexHandler {
             timer.cancel(false);
         }
         timerNanos = nowNanos + waitNanos;
-        timer = context.executor().schedule(() -> release(context), waitNanos, TimeUnit.NANOSECONDS);
+        timer = context.executor().schedule(() -> release(context), waitNanos - EARLY_NANOS, TimeUnit.NANOSECONDS);
     }
 
     private static long waitNanos(Wire<Cargo> wire, Route route, long nowNanos) {
