@@ -24,6 +24,14 @@ public interface Loop {
      */
     void offload(Runnable work, Consumer<@Nullable RuntimeException> then);
 
+    /**
+     * As {@link #offload}, for work that is usually over in less than a millisecond. A loop with nothing else to do may
+     * run it itself, which saves waking two threads. So nothing that must be on time may depend on this loop.
+     */
+    default void offloadUnlessIdle(Runnable work, Consumer<@Nullable RuntimeException> then) {
+        offload(work, then);
+    }
+
     /** Says that the caller is about to change this loop's state. The simulator fails a run in which another loop does. */
     default void requireOwner() {}
 

@@ -15,6 +15,7 @@ import java.util.random.RandomGenerator;
  */
 public final class LogWriter {
     private static final int WRITE_BYTES = 2 << 20;
+    private static final int BRIEF_WRITE_BYTES = 4 << 10;
     private static final int CACHED_ENTRIES = 1024;
     private static final int WAITERS = 64;
 
@@ -232,7 +233,8 @@ public final class LogWriter {
 
     private void write() {
         List<Entry> entries = new ArrayList<>();
-        for (int bytes = 0; bytes < WRITE_BYTES && !unwritten.isEmpty(); ) {
+        int bytes = 0;
+        while (bytes < WRITE_BYTES && !unwritten.isEmpty()) {
             entries.add(unwritten.remove());
             bytes += Entry.OVERHEAD_BYTES + entries.getLast().length();
         }
@@ -245,7 +247,10 @@ public final class LogWriter {
         Segment.Write write = new Segment.Write(pledge, recordedIndex, entries);
         writeStartNanos = scope.nowNanos();
         isWriting = true;
+        // A replica with peers must go on with its heartbeats while its disk stalls.
+        boolean isBrief = bytes < BRIEF_WRITE_BYTES && log.members().all().size() == 1;
         scope.compute(
+                isBrief,
                 () -> {
                     Segment segment = target.get();
                     segment.append(write);

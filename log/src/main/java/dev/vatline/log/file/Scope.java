@@ -63,16 +63,25 @@ public final class Scope {
 
     /** Runs blocking work away from the loop, and then {@code then} with its result. */
     public <T> void compute(Supplier<T> work, Consumer<T> then) {
+        compute(false, work, then);
+    }
+
+    /** @param isBrief whether to use {@link Loop#offloadUnlessIdle} */
+    <T> void compute(boolean isBrief, Supplier<T> work, Consumer<T> then) {
         AtomicReference<T> result = new AtomicReference<>();
-        offload(() -> result.set(work.get()), () -> then.accept(Objects.requireNonNull(result.get())));
+        offload(isBrief, () -> result.set(work.get()), () -> then.accept(Objects.requireNonNull(result.get())));
     }
 
     public void offload(Runnable work, Runnable then) {
+        offload(false, work, then);
+    }
+
+    private void offload(boolean isBrief, Runnable work, Runnable then) {
         if (ended) {
             return;
         }
         working++;
-        loop.offload(work, failure -> {
+        Consumer<@Nullable RuntimeException> done = failure -> {
             working--;
             if (ended) {
                 closeWhenIdle();
@@ -83,7 +92,12 @@ public final class Scope {
                     throw failure;
                 });
             }
-        });
+        };
+        if (isBrief) {
+            loop.offloadUnlessIdle(work, done);
+        } else {
+            loop.offload(work, done);
+        }
     }
 
     /** Has the scope close a resource, before any that it already owns. Blocking work may call this. */

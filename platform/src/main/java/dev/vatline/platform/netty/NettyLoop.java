@@ -33,6 +33,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     final Intake hugeIntake = new Intake(this);
     final Intake nodeIntake = new Intake(this);
 
+    private final Brevity brevity = new Brevity(System::nanoTime);
     private final Rounds rounds;
 
     private NettyLoop(Rounds rounds) {
@@ -69,14 +70,28 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public void offload(Runnable work, Consumer<@Nullable RuntimeException> then) {
-        BLOCKING.execute(() -> {
-            try {
-                work.run();
-                execute(() -> then.accept(null));
-            } catch (RuntimeException failure) {
-                execute(() -> then.accept(failure));
+        BLOCKING.execute(() -> runBlocking(work, then));
+    }
+
+    @Override
+    public void offloadUnlessIdle(Runnable work, Consumer<@Nullable RuntimeException> then) {
+        Runnable timed = () -> brevity.time(work);
+        atEndOfRound(() -> {
+            if (rounds.hasTasks() || !brevity.isLikely()) {
+                offload(timed, then);
+            } else {
+                runBlocking(timed, then);
             }
         });
+    }
+
+    private void runBlocking(Runnable work, Consumer<@Nullable RuntimeException> then) {
+        try {
+            work.run();
+            execute(() -> then.accept(null));
+        } catch (RuntimeException failure) {
+            execute(() -> then.accept(failure));
+        }
     }
 
     @Override
