@@ -233,6 +233,10 @@ final class Member {
         changeTerm();
         writer.committed(consensus.commitIndex());
         noteIfRepaired();
+        if (term == null) {
+            // The sync is what the leader waits for, so it runs while earlier entries are applied.
+            writer.flush();
+        }
         if (term == null || !term.isLeading()) {
             apply();
         }
@@ -240,7 +244,6 @@ final class Member {
         if (term != null) {
             term.advance();
         } else {
-            writer.flush();
             following.answer();
             writer.evictThrough(applier.appliedIndex());
         }

@@ -164,6 +164,12 @@ final class Term {
         for (Feed feed : feeds.values()) {
             feed.setUrgent(isHandingOver() || isNeeded(feed, members));
         }
+        // Sockets are written in this order, and the follower that is ahead is the likelier to answer first.
+        for (Feed feed : feeds.values()) {
+            if (feed.isUrgent()) {
+                feed.send();
+            }
+        }
         long sentToAll = writer.commitIndex();
         for (Feed feed : feeds.values()) {
             feed.send();

@@ -33,6 +33,9 @@ public final class Feed {
     /** A follower that a majority does not need is sent entries this often, unless commits stall without it. */
     private static final long SPARE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A log with fewer entries than this in a tick is quiet, and can afford to race its followers. */
+    private static final int QUIET_ENTRIES = 10;
+
     /** Entries that are gathering are looked at this often, if nothing else happens. */
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -64,6 +67,7 @@ public final class Feed {
     private boolean isProbing = true;
     private boolean isGathering;
     private boolean isUrgent = true;
+    private boolean wasQuiet;
     private boolean canLead;
     private boolean isClosed;
 
@@ -119,6 +123,10 @@ public final class Feed {
         isUrgent = urgent;
     }
 
+    public boolean isUrgent() {
+        return isUrgent;
+    }
+
     /** Of two that have synced as much, the one that commits were counting on stays ahead. */
     public boolean isAheadOf(Feed other) {
         return syncedIndex != other.syncedIndex
@@ -146,6 +154,7 @@ public final class Feed {
 
     public void tick(long allNeededAfter) {
         this.allNeededAfter = allNeededAfter;
+        wasQuiet = isQuietTick();
         recentLastIndexes.add(log.lastIndex());
         long owedIndex =
                 recentLastIndexes.size() > LAG_TICKS ? recentLastIndexes.remove() : recentLastIndexes.getFirst();
@@ -222,11 +231,15 @@ public final class Feed {
 
     /** How much longer the unsent entries should wait for company. */
     private long gatherNanos() {
-        boolean isSpare = !isUrgent && !source.writer.isStalled();
+        boolean isSpare = !isUrgent && !(wasQuiet && isQuietTick()) && !source.writer.isStalled();
         long pauseNanos = isSpare ? SPARE_NANOS : flights.size() >= EAGER_PACKETS ? GATHER_NANOS : 0;
         boolean isMuch = log.lastIndex() - sentIndex >= GATHERED_ENTRIES
                 || log.entry(sentIndex + 1).length() >= partBytes() / 8;
         return isMuch ? 0 : sentNanos + pauseNanos - source.scope.nowNanos();
+    }
+
+    private boolean isQuietTick() {
+        return !recentLastIndexes.isEmpty() && log.lastIndex() - recentLastIndexes.getLast() < QUIET_ENTRIES;
     }
 
     private void gather(long waitNanos) {

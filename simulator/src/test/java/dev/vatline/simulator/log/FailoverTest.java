@@ -139,6 +139,17 @@ final class FailoverTest {
     }
 
     @Test
+    void aQuietLogLosesNoTimeToASlowFollower() {
+        for (int follower = 1; follower <= 2; follower++) {
+            Group group = Group.started(follower, 3, LogTuning.DEFAULT);
+            group.run(1_000);
+            group.commit(1);
+            group.machine(follower).destroy();
+            assertThat(group.commit(1)).isLessThanOrEqualTo(5);
+        }
+    }
+
+    @Test
     void aCommitCostsAboutTwoPacketsAndEachReplicaAtMostOneSync() {
         Group group = Group.started(9, 3, LogTuning.DEFAULT);
         long packets = group.packets;
