@@ -27,8 +27,8 @@ final class NodeJvm {
      * Each JVM would size its collector for the whole machine, and optimize the same code for a load that it can never
      * be given. With one processor it takes the serial collector, unless the plan names another.
      */
-    private static final List<String> CROWD_OPTIONS =
-            List.of("-XX:ActiveProcessorCount=1", "-XX:-AlwaysActAsServerClassMachine", "-XX:TieredStopAtLevel=1");
+    private static final List<String> CROWD_OPTIONS = List.of(
+            "-Xms16m", "-XX:ActiveProcessorCount=1", "-XX:-AlwaysActAsServerClassMachine", "-XX:TieredStopAtLevel=1");
 
     private static final int MOST_WITHOUT_CROWDING = 32;
     private static final int MOST_PER_CORE = 4;
