@@ -14,8 +14,12 @@ import java.util.Map;
 final class SlowerCase {
     private record Holding(String vat, Ref object) {}
 
-    /** A copy in a value that nobody looks at comes at a time that the history only bounds. */
-    private record Copy(Ref promise, long earliestMillis, Stop latest, List<Grip> givers) {}
+    /**
+     * A copy in a value that nobody looks at comes at a time that the history only bounds.
+     *
+     * @param overMillis after this it can hold nothing up, whatever step is asked about
+     */
+    private record Copy(Ref promise, long earliestMillis, Stop latest, List<Grip> givers, Stop told, long overMillis) {}
 
     private final Facts facts;
     private final Paths paths;
@@ -30,8 +34,9 @@ final class SlowerCase {
     void addCopy(String vat, Ref promise, long earliestMillis, Stop latest, List<Grip> givers) {
         Ref object = facts.follow(promise).object();
         if (object != null) {
+            Stop told = paths.heard(promise, latest);
             copies.computeIfAbsent(new Holding(vat, object), _ -> new ArrayList<>())
-                    .add(new Copy(promise, earliestMillis, latest, givers));
+                    .add(new Copy(promise, earliestMillis, latest, givers, told, closedMillis(promise, told)));
         }
     }
 
@@ -52,16 +57,21 @@ final class SlowerCase {
                 .toList();
         for (int i = 0; i < held.size(); i++) {
             Copy copy = held.get(i);
-            Stop told = paths.heard(copy.promise, copy.latest);
+            Stop told = copy.told;
             Stop closing = new Stop(told.machine(), Math.min(told.millis(), step.timeMillis()));
-            if (resolvedMillis(copy.promise) <= step.timeMillis()
-                    && millis <= paths.toObject(copy.promise, closing).getLast().millis()
+            if (millis <= copy.overMillis
+                    && resolvedMillis(copy.promise) <= step.timeMillis()
+                    && millis <= closedMillis(copy.promise, closing)
                     && hasRival(held, i, told)
                     && followsOthers(copy, step.vat())) {
                 return true;
             }
         }
         return false;
+    }
+
+    private long closedMillis(Ref promise, Stop closing) {
+        return paths.toObject(promise, closing).getLast().millis();
     }
 
     private static boolean followsOthers(Copy copy, String vat) {
