@@ -110,6 +110,8 @@ limit or add a fault. These two needed thought.
 | `GateTest` and the log's random runs lose disks during the founding | No override is allowed any more | Stricter |
 | The audit tries a backup up to three times once a region is back | A change of leader fails a backup, as the manual says | Right |
 | In runs that drain a node, clients have every founder's address | A new process that knows only a removed node has nobody to ask | Right |
+| The test of a settled promise's lingering also holds back a watch, and runs with an awaited call too | The old form passed with the wait taken out, and the new one fails | Stricter |
+| About one random run in four has turns that take time, and simulated sockets wait for room before a client's large packet | No check changed. A respite that never ends now fails seed 1 | Stricter |
 
 ## Two tests that were missing
 

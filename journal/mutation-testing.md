@@ -61,5 +61,33 @@ The outer packages, and a fresh look at the inner ones, showed these.
 
 The rest include shortcuts that change only cost, the recount's rarer complaints, and guards that another guard covers. One is the wait of a
 settled entry for its close, which [the wait for its splice](splices.md) seems to have made needless. It stays, since we have argued that and not proved it.
-At least one is a real gap: the fence on weight that the home may not have counted yet. Another, a watch that is answered ahead of a
-draining place's calls, has had a test since this run.
+
+## A second reading of `order` and `link`
+
+A later run of those two packages, without the recount and the operator's facts, caught 1,087 of 1,265 in 28 minutes on two threads. Its
+survivors were read. These were real gaps. For each, one mutant was put back by hand, and its new test failed. PIT was not run again.
+
+| Could be taken out unnoticed | What it would cost | Test |
+|---|---|---|
+| The fence on weight that the home has not counted | An object is collected while it is held | `LargeNumbersTest` |
+| A settled promise's lingering behind a call with a result | Order | `RareOrdersTest` |
+| A promise that is passed on uncalled says whose calls it follows | Order | `RareOrdersTest` |
+| The check that a lingering entry is not usable | A vat could call what it had let go | `RulesTest` |
+| The probe when a cycle closes after its last watch has gone | The cycle stays for ever | `RareOrdersTest` |
+| Retiring more than one step's worth of lingering entries | They stay until the next packet | `LargeNumbersTest` |
+| The credit for a call that is too large to send | Its connection stays charged | `LargeNumbersTest` |
+| Waits for room or a cut on a settled promise, and a wait that is made after the cut | The wrong connection is watched, or nobody is told | `CapsTest` |
+| The count of bytes in flight, after a loss and over all links | A link stalls, or overfills the heap | `LinksTest` |
+| Each link's own timeout, and its restart at an acknowledgment | Late or needless resending | `LinksTest` |
+| Telling a sender that its parked frame has passed | Its entries linger until it asks | `RareOrdersTest` |
+| Using a refill only as a last resort, and sending nothing on receiving an object | Needless waits and frames | `LargeNumbersTest` |
+
+The second row showed that **the named test of lingering passed with that wait taken out**. The answer to the second copy's watch was
+already waiting when the copy came, so the vat never saw it unresolved. The test now holds the watch back. A named test of a race should
+be run with its rule removed, again after each change to the protocol.
+
+Most of the other survivors are boundaries, pacing and crowding, or change only cost. These are not tested, and not proved harmless:
+
+- A client's own promise names itself in `via` if it is passed and resolved in one request.
+- A second answer for a copy that is still in transit is discarded. No test reaches that line.
+- A release or a watch for something that its home has lost is counted as an anomaly.

@@ -54,6 +54,9 @@ has moved on.
 | Moving a kernel away and back | The founder's folder had been deleted. It founded the kernel again and reported the move done, and the real copy could then be discarded. | With no entries anywhere, the members that are leaving must answer too. |
 | Reading that fix | It trusts the node's map. A node whose map file is damaged, or whose disk is empty, starts from the first map, in which the kernel is still its own. `FoundingTest` showed it serving that kernel empty, and a drained founder leading a second group of keepers. | A lone founder founds only under a map as new as the leading keeper's. For the keepers' own group, any other node's version will do. |
 
+A first start of nine simulated nodes with one replica, 40 ms apart, now takes 250 ms, up from 10 or less. One node alone, and three
+replicas, take as long as before.
+
 Waiting for the keepers at every start would also cover an old disk, but nodes could then not restart while the keepers are down. Groups of
 three do not wait either: their founders hold each other back, and a first start would take two elections in a row.
 
