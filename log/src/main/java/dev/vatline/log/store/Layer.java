@@ -90,7 +90,7 @@ final class Layer {
     Iterator<Cell> scan(byte[] from, byte[] to, boolean descending) {
         Space space = space(from[0] & 0xFF);
         if (space.ordered == null) {
-            space.ordered = new TreeSet<>(space.cells.keySet());
+            space.ordered = new TreeSet<>(Arrays.asList(CellSort.sorted(space.cells.values())));
         }
         space.unscannedLayers = 0;
         NavigableSet<Cell> range = space.ordered.subSet(new Cell(from), true, new Cell(to), false);
@@ -101,9 +101,7 @@ final class Layer {
     void addSortedTo(List<Cell> all) {
         for (Space space : spaces) {
             if (space != null) {
-                Cell[] cells = space.cells.values().toArray(Cell[]::new);
-                Arrays.sort(cells);
-                Collections.addAll(all, cells);
+                Collections.addAll(all, CellSort.sorted(space.cells.values()));
             }
         }
     }
