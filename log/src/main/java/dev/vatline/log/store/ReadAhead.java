@@ -34,6 +34,7 @@ final class ReadAhead {
 
     private static final int LEAST_ROWS = 16;
     private static final int MOST_ROWS = 512;
+    private static final int MOST_TRIALS = 32;
     private static final int ROW_OVERHEAD_BYTES = 64;
 
     /** It holds every row from {@code from} to its last. */
@@ -64,6 +65,10 @@ final class ReadAhead {
     private final long mostBytes;
     private final NavigableMap<byte[], Run> runs = new TreeMap<>(Arrays::compareUnsigned);
     private final ArrayDeque<Run> oldestFirst = new ArrayDeque<>();
+
+    /** The latest runs that only the trickle paid for. Most are never used, and many would slow every search. */
+    private final ArrayDeque<Run> trials = new ArrayDeque<>();
+
     private final int[] credits = new int[256];
     private long heapBytes;
 
@@ -89,7 +94,7 @@ final class ReadAhead {
             credits[space] -= SEEK_COST + limit * ROW_COST;
             List<Row> rows = source.sweep(key, limit);
             if (!rows.isEmpty()) {
-                keep(new Run(key, rows));
+                keep(new Run(key, rows), limit == LEAST_ROWS);
                 return Arrays.equals(rows.getFirst().key(), key)
                         ? rows.getFirst().value()
                         : null;
@@ -102,10 +107,15 @@ final class ReadAhead {
     synchronized void forget() {
         runs.clear();
         oldestFirst.clear();
+        trials.clear();
         heapBytes = 0;
     }
 
-    private void keep(Run run) {
+    private void keep(Run run, boolean isTrial) {
+        if (isTrial && trials.add(run) && trials.size() > MOST_TRIALS) {
+            Run stale = trials.remove();
+            runs.remove(stale.from, stale);
+        }
         runs.put(run.from, run);
         oldestFirst.add(run);
         heapBytes += run.heapBytes;
