@@ -8,6 +8,7 @@ import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Act;
+import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Value;
 import java.util.ArrayList;
@@ -42,15 +43,50 @@ class StorageCostTest {
     }
 
     @Test
-    void plainRowsAreRemovedUnread() {
-        putAll(value("plain"));
+    void plainRowsArePutAndRemovedUnread() {
         long before = rowsOf(1).reads();
+        putAll(value("plain"));
         putAll(null);
 
         assertThat(rowsOf(1).reads() - before).isLessThan(ROWS / 2);
         List<Object> left = new ArrayList<>();
         Space.OBJECT_ROWS.forEach(rowsOf(1), (key, _) -> left.add(key.major()));
         assertThat(left).doesNotContain(ann);
+    }
+
+    @Test
+    void anObjectThatRemovesRowsTellsTheStoreWhichAreNew() {
+        putAll(null);
+        long before = rowsOf(1).inserts();
+        putAll(value("plain"));
+
+        assertThat(rowsOf(1).inserts() - before).isGreaterThanOrEqualTo(ROWS);
+    }
+
+    @Test
+    void distantTimersAreCancelledWithOneReadEach() {
+        List<Long> timers = new ArrayList<>();
+        script.on(
+                "set",
+                play -> IntStream.range(0, ROWS).forEach(_ -> {
+                    timers.add(play.delivery.fresh(Names.Kind.RECORD));
+                    play.act(new Act.Await(
+                            timers.getLast(),
+                            ann,
+                            value("ring"),
+                            new long[0],
+                            1,
+                            play.delivery.timeMillis() + 3_600_000));
+                }));
+        script.on("cancel", play -> timers.forEach(timer -> play.act(new Act.Cancel(timer))));
+        script.client.ask(ann, "set");
+        script.settle();
+        long before = rowsOf(1).reads();
+        script.client.ask(ann, "cancel");
+        script.settle();
+
+        assertThat(rowsOf(1).reads() - before).isBetween((long) ROWS, ROWS * 3L / 2);
+        assertThat(script.rig.total(Census::continuations)).isZero();
     }
 
     @Test

@@ -5,6 +5,8 @@ import dev.vatline.kernel.bytes.Encoder;
 
 /** An object or a resolver, at its home. */
 public final class Export {
+    private static final RowHistory[] HISTORIES = RowHistory.values();
+
     final long vat;
 
     /** The weights of all its handles, and one for each saved message to it. */
@@ -16,10 +18,7 @@ public final class Export {
     /** One more than the index of the mail that may collect it. Earlier such mail could be ahead of a call. */
     long collectedBy;
 
-    boolean hasRows;
-
-    /** Whether any of its rows has ever mentioned a name. */
-    boolean hasMentioningRows;
+    RowHistory rows = RowHistory.NONE;
 
     Export(long vat, long promise) {
         this.vat = vat;
@@ -32,24 +31,18 @@ public final class Export {
     }
 
     public boolean hasRows() {
-        return hasRows;
+        return rows != RowHistory.NONE;
     }
 
     void write(Encoder out) {
-        out.name(vat)
-                .name(promise)
-                .number(count)
-                .number(collectedBy)
-                .flag(hasRows)
-                .flag(hasMentioningRows);
+        out.name(vat).name(promise).number(count).number(collectedBy).choice(rows);
     }
 
     static Export read(Decoder in) {
         Export export = new Export(in.name(), in.name());
         export.count = in.number();
         export.collectedBy = in.number();
-        export.hasRows = in.flag();
-        export.hasMentioningRows = in.flag();
+        export.rows = in.choice(HISTORIES);
         return export;
     }
 }

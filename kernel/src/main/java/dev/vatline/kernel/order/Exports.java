@@ -37,15 +37,14 @@ public final class Exports {
     public void noteRow(long object, @Nullable Value row) {
         Export export = exports.edit(object, 0);
         if (export != null) {
-            export.hasRows = true;
-            export.hasMentioningRows |= row != null && row.references().length > 0;
+            export.rows = export.rows.after(row);
         }
     }
 
-    /** Whether this is an object with rows, none of which can mention a name. */
-    public boolean hasOnlyPlainRows(long name) {
+    /** A host or a session has no record, so the worst is assumed. */
+    public RowHistory rowHistory(long name) {
         Export export = exports.peek(name, 0);
-        return export != null && export.hasRows && !export.hasMentioningRows;
+        return export == null ? RowHistory.MENTIONING : export.rows;
     }
 
     public void hold(long name, long weight) {

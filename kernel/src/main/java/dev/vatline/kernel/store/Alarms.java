@@ -28,6 +28,7 @@ public final class Alarms {
     private static final int NEAR_ALARMS = 256;
     private static final Key END = new Key(Long.MAX_VALUE, 0);
 
+    private final Store store;
     private final Table<Alarm> alarms;
 
     /** Every alarm before {@link #horizon}. */
@@ -36,6 +37,7 @@ public final class Alarms {
     private Key horizon = new Key(0, 0);
 
     public Alarms(Store store) {
+        this.store = store;
 
         alarms = store.table(
                 Space.ALARMS,
@@ -53,8 +55,21 @@ public final class Alarms {
     }
 
     public void cancel(long deadlineMillis, long id) {
-        if (alarms.remove(deadlineMillis, id) != null) {
+        Key key = new Key(deadlineMillis, id);
+        if (key.compareTo(horizon) >= 0) {
+            alarms.remove(deadlineMillis, id);
+        } else if (near.remove(key)) {
+            alarms.discard(deadlineMillis, id);
+        }
+    }
+
+    /** As {@link #cancel}, for one that was set and has not been cancelled. If it is not due yet, it need not be fetched. */
+    public void withdraw(long deadlineMillis, long id) {
+        if (deadlineMillis > store.timeMillis()) {
             near.remove(new Key(deadlineMillis, id));
+            alarms.discard(deadlineMillis, id);
+        } else {
+            cancel(deadlineMillis, id);
         }
     }
 

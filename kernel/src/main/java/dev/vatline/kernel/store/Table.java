@@ -5,6 +5,7 @@ import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.store.Slots.Slot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -129,6 +130,16 @@ public final class Table<V> {
             dirty.set(slot.dirtyIndex, null);
         }
         return old;
+    }
+
+    /** Removes a row that is known to be there, without fetching it. The table's rows must hold no arrays. */
+    void discard(long major, long minor) {
+        if (cache.get(major, minor) != null) {
+            Objects.requireNonNull(remove(major, minor));
+        } else {
+            store.rowsToChange().delete(Key.toBytes(space, major, minor));
+            size--;
+        }
     }
 
     /** Up to {@code limit} keys with {@code from <= key < to}, in order. */

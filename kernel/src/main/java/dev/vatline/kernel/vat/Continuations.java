@@ -120,7 +120,9 @@ final class Continuations {
         clists.unmention(vat, continuation.message.references());
         clists.unmention(vat, continuation.promises);
         exports.release(continuation.object, 1);
-        alarms.cancel(continuation.deadlineMillis, id);
+        if (continuation.deadlineMillis != Act.Await.NEVER) {
+            alarms.withdraw(continuation.deadlineMillis, id);
+        }
         if (continuation.connection != Continuation.NO_CONNECTION) {
             connections.cancelAwaitCut(vat, continuation.connection, id);
         }

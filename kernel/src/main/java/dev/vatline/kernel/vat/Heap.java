@@ -89,24 +89,22 @@ final class Heap {
     /** Saves a row, or deletes it if {@code row} is null. */
     void put(long vat, long owner, byte[] key, @Nullable Value row) {
         byte[] whole = key(owner, key);
-        if (row == null && exports.hasOnlyPlainRows(owner)) {
-            // It has no references to release, so it need not be fetched from the disk.
-            delete(whole);
-            return;
-        }
-        Value old = row(whole);
+        boolean isFetched = exports.rowHistory(owner).needsOldRow(row);
+        Value old = isFetched ? row(whole) : null;
+        boolean isAbsent = isFetched && old == null;
         clists.replace(vat, owner, old, row);
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
         if (row != null) {
             byte[] bytes = store.encode(row, Value::write);
             recent.put(whole, bytes);
-            if (old == null) {
+            if (isAbsent) {
                 store.rowsToChange().insert(whole, bytes);
             } else {
                 store.rowsToChange().put(whole, bytes);
             }
-        } else if (old != null) {
-            delete(whole);
+        } else if (!isAbsent) {
+            recent.put(whole, null);
+            store.rowsToChange().delete(whole);
         }
     }
 
@@ -120,11 +118,6 @@ final class Heap {
             }
         }
         return keys.size() == STEP_ROWS;
-    }
-
-    private void delete(byte[] whole) {
-        recent.put(whole, null);
-        store.rowsToChange().delete(whole);
     }
 
     private @Nullable Value row(byte[] whole) {

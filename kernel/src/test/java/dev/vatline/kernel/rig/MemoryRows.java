@@ -16,6 +16,7 @@ public final class MemoryRows implements Rows {
     private final Deque<Row> undo = new ArrayDeque<>();
     private long writes;
     private long reads;
+    private long inserts;
     private long writtenBytes;
 
     @Override
@@ -50,6 +51,7 @@ public final class MemoryRows implements Rows {
             throw new AssertionError(
                     "inserted a key that is present: " + HexFormat.of().formatHex(key));
         }
+        inserts++;
         put(key, value);
     }
 
@@ -74,6 +76,11 @@ public final class MemoryRows implements Rows {
     /** How many writes there have been, less those that were lost. */
     public long writes() {
         return writes;
+    }
+
+    /** How many writes were of a key that was known to be absent. */
+    public long inserts() {
+        return inserts;
     }
 
     /** The size of all values that have been written. */

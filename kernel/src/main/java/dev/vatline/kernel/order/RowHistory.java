@@ -1,0 +1,31 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.kernel.turn.Value;
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The most that has ever been done to an object's rows. It says when a row can be changed without first being fetched,
+ * perhaps from the disk. Stored by position.
+ */
+public enum RowHistory {
+    NONE,
+    /** Rows have been put. */
+    GROWING,
+    /** Some have been removed. The store should now know which rows are new, so that a short life leaves no trace. */
+    CHANGING,
+    /** One has mentioned a name. A change must now release what the old row mentioned. */
+    MENTIONING;
+
+    /** @param row null for a removal */
+    RowHistory after(@Nullable Value row) {
+        RowHistory change = row == null ? CHANGING : row.references().length > 0 ? MENTIONING : GROWING;
+        return BinaryOperator.<RowHistory>maxBy(Comparator.naturalOrder()).apply(this, change);
+    }
+
+    /** Whether a row must be fetched before {@code row} replaces it, or before it is removed if that is null. */
+    public boolean needsOldRow(@Nullable Value row) {
+        return this == MENTIONING || (this == CHANGING && row != null);
+    }
+}
