@@ -80,8 +80,10 @@ public final class Store {
 
     public byte @Nullable [] get(byte[] key) {
         Cell probe = new Cell(key);
-        tails.settle(probe.space());
-        Cell cell = active.find(probe);
+        Cell cell = tails.find(key);
+        if (cell == null) {
+            cell = active.find(probe);
+        }
         if (cell == null && frozen != null) {
             cell = frozen.layer.find(probe);
         }

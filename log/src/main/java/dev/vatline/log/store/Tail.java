@@ -5,8 +5,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest small writes to one space, packed in the order that they came. Most rows are replaced or deleted before
- * anyone reads them from the store, and those never cost an object or a visit to a {@link Layer}.
+ * The latest small writes to one space, packed in the order that they came. Most rows are soon replaced or
+ * deleted, and those never cost an object or a visit to a {@link Layer}.
  */
 final class Tail {
     private static final int LARGEST_PART_BYTES = 255;
@@ -25,9 +25,17 @@ final class Tail {
 
     private static final int FULL_BYTES = 500 * FIRST_BYTES;
 
+    private static final long[] NO_BUCKETS = {};
+
     private byte[] packed = new byte[FIRST_BYTES];
     private int size;
     private int writes;
+
+    /** Open addressing. Each bucket has a key's hash, and one more than the offset of its latest write. */
+    private long[] latest = NO_BUCKETS;
+
+    /** The writes before this offset are in {@link #latest}. */
+    private int marked;
 
     static boolean takes(byte[] key, byte @Nullable [] value) {
         return key.length <= LARGEST_PART_BYTES && (value == null || value.length <= LARGEST_PART_BYTES);
@@ -60,6 +68,19 @@ final class Tail {
         writes++;
     }
 
+    /** The latest write of a row, or null if it has none here. */
+    @Nullable
+    Cell find(byte[] key) {
+        markReplaced();
+        int bucket = bucket(Hashes.of(key, 0, key.length), key, 0, key.length);
+        if (latest[bucket] == 0) {
+            return null;
+        }
+        Cell cell = new Cell(key);
+        cell.value = value(offset(bucket));
+        return cell;
+    }
+
     /** Keeps only the last write of each row, and none of a row that came and went. */
     void condense() {
         markReplaced();
@@ -74,42 +95,61 @@ final class Tail {
             }
         }
         size = kept;
+        latest = NO_BUCKETS;
     }
 
-    /** Hands over every write, and is left empty. */
+    /** Hands over every write, and is left empty. It must just have been condensed. */
     void drain(Batch.Reader reader) {
         for (int at = 0; at < size; at += length(at)) {
-            int keyEnd = keyEnd(at);
             reader.write(
-                    Arrays.copyOfRange(packed, at + HEAD_BYTES, keyEnd),
-                    (packed[at] & DELETES) != 0 ? null : Arrays.copyOfRange(packed, keyEnd, at + length(at)),
-                    (packed[at] & INSERTS) != 0);
+                    Arrays.copyOfRange(packed, at + HEAD_BYTES, keyEnd(at)), value(at), (packed[at] & INSERTS) != 0);
         }
         size = 0;
         writes = 0;
     }
 
+    /** Brings {@link #latest} up to date. */
     private void markReplaced() {
-        // Open addressing. Each bucket has a key's hash, and one more than the offset of its latest write.
-        long[] latest = new long[Integer.highestOneBit(3 * writes + 1)];
-        int mask = latest.length - 1;
-        for (int at = 0; at < size; at += length(at)) {
-            int hash = Hashes.of(packed, at + HEAD_BYTES, keyEnd(at));
-            int bucket = hash & mask;
-            for (long seen; (seen = latest[bucket]) != 0; bucket = (bucket + 1) & mask) {
-                int before = (int) seen - 1;
-                if ((int) (seen >>> Integer.SIZE) == hash && haveOneKey(before, at)) {
+        int buckets = Integer.highestOneBit(3 * writes + 1);
+        if (buckets > latest.length) {
+            latest = new long[buckets];
+            marked = 0;
+        }
+        for (int at = marked; at < size; at += length(at)) {
+            if (packed[at] != REPLACED) {
+                int hash = Hashes.of(packed, at + HEAD_BYTES, keyEnd(at));
+                int bucket = bucket(hash, packed, at + HEAD_BYTES, keyEnd(at));
+                if (latest[bucket] != 0) {
+                    int before = offset(bucket);
                     packed[at] = (byte) ((packed[at] & DELETES) | (packed[before] & INSERTS));
                     packed[before] = REPLACED;
-                    break;
                 }
+                latest[bucket] = (long) hash << Integer.SIZE | (at + 1);
             }
-            latest[bucket] = (long) hash << Integer.SIZE | (at + 1);
         }
+        marked = size;
     }
 
-    private boolean haveOneKey(int one, int other) {
-        return Arrays.equals(packed, one + HEAD_BYTES, keyEnd(one), packed, other + HEAD_BYTES, keyEnd(other));
+    /** The bucket that has a key, or else the empty one that it would take. */
+    private int bucket(int hash, byte[] key, int from, int to) {
+        int mask = latest.length - 1;
+        int bucket = hash & mask;
+        for (long seen; (seen = latest[bucket]) != 0; bucket = (bucket + 1) & mask) {
+            int at = offset(bucket);
+            if ((int) (seen >>> Integer.SIZE) == hash
+                    && Arrays.equals(packed, at + HEAD_BYTES, keyEnd(at), key, from, to)) {
+                break;
+            }
+        }
+        return bucket;
+    }
+
+    private int offset(int bucket) {
+        return (int) latest[bucket] - 1;
+    }
+
+    private byte @Nullable [] value(int at) {
+        return (packed[at] & DELETES) != 0 ? null : Arrays.copyOfRange(packed, keyEnd(at), at + length(at));
     }
 
     private int keyEnd(int at) {

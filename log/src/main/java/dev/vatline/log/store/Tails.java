@@ -3,7 +3,7 @@ package dev.vatline.log.store;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Holds writes back from a layer, in a {@link Tail} for each space, until they are needed there or take too much room. */
+/** Holds writes back from a layer, in a {@link Tail} for each space, until they are scanned or take too much room. */
 final class Tails {
     private final @Nullable Tail[] tails = new Tail[256];
     private final long tailBytes;
@@ -41,6 +41,13 @@ final class Tails {
             }
         }
         heapBytes += tail.heapBytes();
+    }
+
+    /** The latest write of a row, or null if the layer has that. */
+    @Nullable
+    Cell find(byte[] key) {
+        Tail tail = tails[key[0] & 0xFF];
+        return tail == null ? null : tail.find(key);
     }
 
     /** Brings the layer up to date in one space. */

@@ -35,6 +35,10 @@ class TailsTest {
                     boolean wasAbsent = expected.put(HEX.formatHex(key), HEX.formatHex(value)) == null;
                     tails.write(key, value, wasAbsent && random.nextBoolean());
                 }
+                if (random.nextInt(1 + seed) == 0) {
+                    byte[] other = {key[0], (byte) random.nextInt(1 + 4 * seed)};
+                    assertThat(read(tails, other)).isEqualTo(expected.get(HEX.formatHex(other)));
+                }
                 if (random.nextInt(300) == 0) {
                     tails.settle(key[0] & 0xFF);
                     assertThat(layer.get(HEX.formatHex(key))).isEqualTo(expected.get(HEX.formatHex(key)));
@@ -47,11 +51,12 @@ class TailsTest {
     }
 
     @Test
-    void rowsThatComeAndGoNeverReachTheLayer() {
+    void rowsThatComeAndGoNeverReachTheLayerEvenIfTheyAreRead() {
         Tails tails = new Tails(16 << 20, this::writeToLayer);
         for (int i = 0; i < 100_000; i++) {
             tails.write(key(i), new byte[50], true);
             if (i >= 100) {
+                assertThat(read(tails, key(i - 100))).hasSize(100);
                 tails.write(key(i - 100), null, false);
             }
             assertThat(tails.heapBytes()).isLessThanOrEqualTo(2 << 20);
@@ -62,6 +67,11 @@ class TailsTest {
 
     private static byte[] key(int number) {
         return new byte[] {1, (byte) (number >> 16), (byte) (number >> 8), (byte) number};
+    }
+
+    private @Nullable String read(Tails tails, byte[] key) {
+        Cell cell = tails.find(key);
+        return cell == null ? layer.get(HEX.formatHex(key)) : cell.value == null ? null : HEX.formatHex(cell.value);
     }
 
     private void writeToLayer(byte[] key, byte @Nullable [] value, boolean isInsert) {
