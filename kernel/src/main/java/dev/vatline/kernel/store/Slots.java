@@ -26,7 +26,7 @@ final class Slots<V> {
         boolean isStored;
         int sizeBytes;
         Blobs.Mentions blobs = Blobs.Mentions.NONE;
-        private boolean wasUsed;
+        private boolean wasUsed = true;
         private @Nullable Slot<V> next;
 
         Slot(long major, long minor) {

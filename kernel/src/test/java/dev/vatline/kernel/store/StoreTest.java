@@ -114,6 +114,21 @@ class StoreTest {
     }
 
     @Test
+    void shortLivedRowsStayCachedWhileABacklogGrows() {
+        open(1000);
+        for (int row = 0; row < 10_000; row++) {
+            table.add(1, row, new long[1]);
+            table.add(2, row, new long[1]);
+            if (row >= 100) {
+                table.remove(2, row - 100);
+            }
+            store.flush();
+        }
+
+        assertThat(rows.reads()).isLessThan(10);
+    }
+
+    @Test
     void aTableThatHasShrunkKeepsTheRowsThatAreLeft() {
         open(100_000);
         IntStream.range(0, 20_000).forEach(row -> table.add(row % 7, row, new long[] {row}));
