@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * recover. Sources on two nodes call counters on a third, so calls arrive faster than they can run.
  */
 public final class SurgeBench {
-    /** What to run. The other phases each last a sixth of the surge's {@code length}. */
+    /** What to run. The warm-up lasts as long as the surge, and the other phases a sixth of that {@code length}. */
     public record Settings(boolean fromClients, double factor, int replicas, int heapMebibytes, Duration length) {}
 
     private static final int SOURCE_VATS = 32;
@@ -83,7 +83,8 @@ public final class SurgeBench {
     private Figures measure(LocalCluster cluster) {
         Duration phase = settings.length.dividedBy(6);
         progress.accept("finding the capacity");
-        saturate(phase.multipliedBy(2));
+        // On few cores the compiler is busy for this long, and a capacity that was taken sooner would be too low.
+        saturate(settings.length);
         double capacity = saturate(phase);
         Latencies before = offer(capacity * CALM_SHARE, after(phase));
         awaitAnswers();
