@@ -4,28 +4,39 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.program.Watchdog.Finding;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /**
  * Stops a class-path turn that is filling the heap. Left to the JVM, the error would go to whichever thread allocates
- * next, and that would end the node. Such turns have no {@link Meter}, so this thread looks at them often.
+ * next, and that would end the node. Such turns have no {@link Meter}, so the {@link Watchdog} looks at them, the more
+ * often the smaller the heap is.
  */
 public final class Lifeguard {
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+
+    /** A thread allocates up to about four bytes in a nanosecond, so between two looks it takes an eighth of the heap. */
+    private static final long LOOK_NANOS = HEAP_BYTES / 32;
+
+    /** What a collection needs to copy into, and what the other threads take meanwhile. */
+    private static final long COLLECTOR_BYTES = 32 << 20;
+
     private static final long RETRY_NANOS = 100_000;
     private static final Pattern NODE_CLASS =
             Pattern.compile("dev\\.vatline\\.(api|kernel|log|runtime)\\.|org\\.rocksdb\\.");
-    private static final long IDLE_LOOK_NANOS = 50_000_000;
-    private static final long BUSY_LOOK_NANOS = 5_000_000;
-    private static final long NOT_READ = -1;
     private static final int TRIES = 20;
-    private static final ThreadLocal<Post> POST = ThreadLocal.withInitial(Post::new);
+    private static final ThreadLocal<Post> POST = ThreadLocal.withInitial(() -> {
+        Post post = new Post();
+        Watchdog.watch(post);
+        return post;
+    });
 
     private Lifeguard() {}
 
@@ -35,90 +46,95 @@ public final class Lifeguard {
                 : programs.run(delivery);
     }
 
-    /** One thread that runs turns. The watching starts with the first. */
-    private static final class Post {
-        private static final Queue<Post> POSTS = new ConcurrentLinkedQueue<>();
-
-        static {
-            Thread.ofPlatform().name("vatline-lifeguard").daemon().start(Post::watch);
-        }
+    /** One thread that runs turns. */
+    private static final class Post implements Watchdog.Subject {
+        private static final List<MemoryPoolMXBean> KEPT_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool ->
+                        pool.getType() == MemoryType.HEAP && !pool.getName().matches(".*(Eden|Young).*"))
+                .toList();
 
         private final Thread thread = Thread.currentThread();
 
         /** Odd while a turn runs. */
         private final AtomicLong turn = new AtomicLong();
 
+        private volatile boolean wasStopped;
         private long seenTurn;
         private long seenAllocatedBytes;
         private long seenKeptBytes;
 
         Post() {
-            POSTS.add(this);
+            // Loading these classes at the first need would give a turn time to fill the heap.
+            var _ = isInProgram();
+            var _ = keptBytes();
         }
 
         Turn run(Programs programs, Delivery delivery) {
-            turn.setRelease(turn.getPlain() + 1);
+            turn.set(turn.getPlain() + 1);
+            Watchdog.wake();
             try {
                 return programs.run(delivery);
             } finally {
                 turn.setRelease(turn.getPlain() + 1);
-            }
-        }
-
-        private static void watch() {
-            if (!Watchdog.acquireStopper()) {
-                return;
-            }
-            // Loading these classes at the first need would give a turn time to fill the heap.
-            var _ = POSTS.element().isInProgram();
-            var _ = keptBytes();
-            while (true) {
-                POSTS.removeIf(post -> !post.thread.isAlive());
-                POSTS.forEach(Post::look);
-                LockSupport.parkNanos(POSTS.stream().anyMatch(Post::isRunning) ? BUSY_LOOK_NANOS : IDLE_LOOK_NANOS);
-            }
-        }
-
-        /** What has outlived a collection. */
-        private static long keptBytes() {
-            return ManagementFactory.getMemoryPoolMXBeans().stream()
-                    .filter(pool ->
-                            pool.getType() == MemoryType.HEAP && !pool.getName().matches(".*(Eden|Young).*"))
-                    .mapToLong(pool -> pool.getUsage().getUsed())
-                    .sum();
-        }
-
-        private boolean isRunning() {
-            return seenTurn % 2 == 1;
-        }
-
-        private void look() {
-            long now = turn.get();
-            if (now != seenTurn || !isRunning()) {
-                seenTurn = now;
-                seenKeptBytes = NOT_READ;
-                return;
-            }
-            long allocatedBytes = Meter.THREADS.getThreadAllocatedBytes(thread.threadId());
-            if (seenKeptBytes == NOT_READ) {
-                seenAllocatedBytes = allocatedBytes;
-                seenKeptBytes = keptBytes();
-            }
-            seenKeptBytes = Math.min(seenKeptBytes, keptBytes());
-            if (Math.min(allocatedBytes - seenAllocatedBytes, keptBytes() - seenKeptBytes) > HEAP_BYTES / 3) {
-                for (int tries = 0; tries < TRIES && !stop(now); tries++) {
-                    LockSupport.parkNanos(RETRY_NANOS);
+                if (wasStopped) {
+                    wasStopped = false;
+                    // The JVM interrupts a thread that it stops, and that would close the next file that it reads.
+                    var _ = Thread.interrupted();
                 }
             }
         }
 
-        private boolean stop(long guilty) {
-            boolean[] isStopped = {false};
-            Stopper.stopIf(
-                    thread,
-                    () -> isStopped[0] = turn.get() == guilty && isInProgram(),
-                    new Meter.TurnAborted("it filled a third of the heap"));
-            return isStopped[0];
+        @Override
+        public boolean isOver() {
+            return !thread.isAlive();
+        }
+
+        @Override
+        public long lookNanos() {
+            return LOOK_NANOS;
+        }
+
+        @Override
+        public Finding look(boolean canStop) {
+            long now = turn.get();
+            boolean isNew = now != seenTurn;
+            seenTurn = now;
+            if (now % 2 == 0) {
+                return isNew ? Finding.BUSY : Finding.IDLE;
+            }
+            long allocatedBytes = Meter.THREADS.getThreadAllocatedBytes(thread.threadId());
+            long keptBytes = keptBytes();
+            seenAllocatedBytes = isNew ? allocatedBytes : seenAllocatedBytes;
+            seenKeptBytes = isNew ? keptBytes : Math.min(seenKeptBytes, keptBytes);
+            long filledBytes = Math.min(allocatedBytes - seenAllocatedBytes, keptBytes - seenKeptBytes);
+            long roomBytes = HEAP_BYTES - COLLECTOR_BYTES - seenKeptBytes;
+            if (canStop && filledBytes > HEAP_BYTES / 3) {
+                stop(now, new Meter.TurnAborted("it filled a third of the heap"));
+            } else if (canStop && filledBytes > Math.max(HEAP_BYTES / 8, roomBytes / 2)) {
+                // The heap may be full of garbage, so the backstop collects that and gives the turn a second try.
+                stop(now, new OutOfMemoryError("a turn took half of what was left of the heap"));
+            }
+            return allocatedBytes - seenAllocatedBytes > HEAP_BYTES / 32 ? Finding.OVERDUE : Finding.BUSY;
+        }
+
+        /** What has outlived a collection. */
+        private static long keptBytes() {
+            return KEPT_POOLS.stream()
+                    .mapToLong(pool -> pool.getUsage().getUsed())
+                    .sum();
+        }
+
+        private void stop(long guilty, Error error) {
+            BooleanSupplier isSafe = () -> {
+                boolean isThere = turn.get() == guilty && isInProgram();
+                if (isThere) {
+                    wasStopped = true;
+                }
+                return isThere;
+            };
+            for (int tries = 0; tries < TRIES && !Stopper.stopIf(thread, isSafe, error); tries++) {
+                LockSupport.parkNanos(RETRY_NANOS);
+            }
         }
 
         /** Whether it is in code that could get an error from any allocation, and that the node shares nothing with. */

@@ -42,7 +42,7 @@ public final class Meter {
 
     private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(() -> {
         Meter meter = new Meter();
-        Watchdog.watch(meter);
+        Watchdog.watch(new Watch(Thread.currentThread(), meter));
         return meter;
     });
 

@@ -78,16 +78,18 @@ final class Stopper extends Thread implements LongSupplier {
         isAcquired = true;
     }
 
-    /** Holds a thread still while {@code isSafe} looks at it, so the error is thrown at the place that was judged. */
-    static void stopIf(Thread thread, BooleanSupplier isSafe, Error error) {
-        if (suspend(thread) == 0) {
-            try {
-                if (isSafe.getAsBoolean()) {
-                    raise(thread, error);
-                }
-            } finally {
-                resume(thread);
-            }
+    /**
+     * Holds a thread still while {@code isSafe} looks at it, so the error is thrown at the place that was judged. Returns
+     * whether it was.
+     */
+    static boolean stopIf(Thread thread, BooleanSupplier isSafe, Error error) {
+        if (suspend(thread) != 0) {
+            return false;
+        }
+        try {
+            return isSafe.getAsBoolean() && raise(thread, error) == 0;
+        } finally {
+            resume(thread);
         }
     }
 

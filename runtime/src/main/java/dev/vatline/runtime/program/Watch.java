@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.program.Watchdog.Finding;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -9,7 +10,9 @@ import org.jspecify.annotations.Nullable;
  * What the {@link Watchdog} knows of one thread. It tells a turn that has passed a limit, and the turn's own code
  * usually obeys within microseconds. Only one that stays inside a single call is stopped by force.
  */
-final class Watch {
+final class Watch implements Watchdog.Subject {
+    private static final long LOOK_NANOS = 5_000_000;
+
     /** A call that lasts this long is working on the program's data, and is no bookkeeping of the runtime's. */
     private static final long STUCK_NANOS = 1_000_000;
 
@@ -18,14 +21,6 @@ final class Watch {
     private static final Set<String> WARMING_METHODS =
             AllowList.words("", "loadClass linkCallSite linkDynamicConstant linkMethod");
     private static final long NOT_READ = -1;
-
-    /** In rising order of urgency. */
-    enum Finding {
-        /** No turn has run since the last look. */
-        IDLE,
-        BUSY,
-        OVERDUE
-    }
 
     private final Thread thread;
     private final Meter meter;
@@ -41,11 +36,18 @@ final class Watch {
         this.meter = meter;
     }
 
-    boolean isOver() {
+    @Override
+    public long lookNanos() {
+        return LOOK_NANOS;
+    }
+
+    @Override
+    public boolean isOver() {
         return !thread.isAlive();
     }
 
-    Finding look(boolean canStop) {
+    @Override
+    public Finding look(boolean canStop) {
         long now = meter.turn();
         if (now != turn) {
             turn = now;

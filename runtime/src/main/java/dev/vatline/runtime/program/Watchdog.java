@@ -1,17 +1,34 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.runtime.program.Watch.Finding;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 
 /** The thread that looks at every running turn, since the JDK's code calls no {@link Meter}. It sleeps if none runs. */
 final class Watchdog {
-    private static final long LOOK_NANOS = 5_000_000;
+    private static final long LONGEST_LOOK_NANOS = 50_000_000;
     private static final long URGENT_LOOK_NANOS = 500_000;
     private static final int QUIET_LOOKS_BEFORE_SLEEP = 20;
 
-    private static final Queue<Watch> WATCHES = new ConcurrentLinkedQueue<>();
+    /** In rising order of urgency. */
+    enum Finding {
+        /** No turn has run since the last look. */
+        IDLE,
+        BUSY,
+        OVERDUE
+    }
+
+    /** One thread's turns of one kind. */
+    interface Subject {
+        /** The usual time between two looks. */
+        long lookNanos();
+
+        boolean isOver();
+
+        Finding look(boolean canStop);
+    }
+
+    private static final Queue<Subject> SUBJECTS = new ConcurrentLinkedQueue<>();
     private static final Thread THREAD =
             Thread.ofPlatform().name("vatline-watchdog").daemon().start(Watchdog::run);
 
@@ -19,9 +36,10 @@ final class Watchdog {
 
     private Watchdog() {}
 
-    /** Watches the current thread for as long as it lives. */
-    static void watch(Meter meter) {
-        WATCHES.add(new Watch(Thread.currentThread(), meter));
+    /** Watches a subject until it is over. */
+    static void watch(Subject subject) {
+        SUBJECTS.add(subject);
+        LockSupport.unpark(THREAD);
     }
 
     /** Follows the start of a turn. */
@@ -37,10 +55,12 @@ final class Watchdog {
         while (true) {
             // Set before the look, so that a turn is either seen by it or sees this.
             isAsleep = quietLooks >= QUIET_LOOKS_BEFORE_SLEEP;
-            WATCHES.removeIf(Watch::isOver);
+            SUBJECTS.removeIf(Subject::isOver);
             Finding worst = Finding.IDLE;
-            for (Watch watch : WATCHES) {
-                Finding found = watch.look(canStop);
+            long lookNanos = LONGEST_LOOK_NANOS;
+            for (Subject subject : SUBJECTS) {
+                lookNanos = Math.min(lookNanos, subject.lookNanos());
+                Finding found = subject.look(canStop);
                 worst = found.compareTo(worst) > 0 ? found : worst;
             }
             quietLooks = worst == Finding.IDLE ? quietLooks + 1 : 0;
@@ -49,11 +69,11 @@ final class Watchdog {
                 quietLooks = 0;
             }
             isAsleep = false;
-            LockSupport.parkNanos(worst == Finding.OVERDUE ? URGENT_LOOK_NANOS : LOOK_NANOS);
+            LockSupport.parkNanos(worst == Finding.OVERDUE ? URGENT_LOOK_NANOS : lookNanos);
         }
     }
 
-    static boolean acquireStopper() {
+    private static boolean acquireStopper() {
         try {
             Stopper.acquire();
             // Loading these classes at the first need would give a turn time to fill the heap.

@@ -78,7 +78,8 @@ class FullHeapTest {
                         "1",
                         "the turn was undone because it asked for more memory than there is",
                         "the turn was undone because it filled a third of the heap",
-                        "1");
+                        "1",
+                        "interrupted: false");
     }
 
     static void main() {
@@ -96,5 +97,6 @@ class FullHeapTest {
                 IO.println(failure.message());
             }
         }
+        IO.println("interrupted: " + Thread.interrupted());
     }
 }
