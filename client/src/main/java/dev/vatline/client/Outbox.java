@@ -46,6 +46,10 @@ final class Outbox {
         return saved;
     }
 
+    long unsavedRequests() {
+        return last - saved;
+    }
+
     boolean hasUnsent() {
         return !unsent.isEmpty();
     }

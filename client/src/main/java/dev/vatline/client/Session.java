@@ -47,6 +47,7 @@ final class Session implements Line.Owner {
     private final Leases leases = new Leases();
     private final Receipts receipts = new Receipts();
     private final Outbox outbox = new Outbox();
+    private final Window window = new Window();
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
     private final Binder binder;
     private final Inbox inbox;
@@ -179,9 +180,12 @@ final class Session implements Line.Owner {
                 case ToClient.Saved(long request) -> {
                     if (request > outbox.savedRequest()) {
                         line.progressed();
+                        window.saved(request - outbox.savedRequest());
                         outbox.saved(request);
                     }
                 }
+                case ToClient.Slowed _ ->
+                    window.narrow(outbox.unsavedRequests(), environment.loop().steadyNanos());
                 case ToClient.Numbered(long number, Event event) -> {
                     if (receipts.accept(number, event)) {
                         line.progressed();
@@ -259,7 +263,8 @@ final class Session implements Line.Owner {
     private void pump() {
         ticker.wake();
         unbound.addAll(scope.intake.take());
-        while (!unbound.isEmpty() && bind(unbound.element())) {
+        long width = window.width(environment.loop().steadyNanos());
+        while (!unbound.isEmpty() && outbox.unsavedRequests() < width && bind(unbound.element())) {
             unbound.remove();
         }
         if (leaving && !resuming && unbound.isEmpty()) {

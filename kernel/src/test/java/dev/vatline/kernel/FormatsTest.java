@@ -146,7 +146,11 @@ class FormatsTest {
     @Test
     void whatAClientHearsComesBackWholeOrNotAtAll() {
         List<ToClient> messages = new ArrayList<>(List.of(
-                new ToClient.Attached(1), new ToClient.Saved(2), new ToClient.Ended("why"), new ToClient.Displaced()));
+                new ToClient.Attached(1),
+                new ToClient.Saved(2),
+                new ToClient.Ended("why"),
+                new ToClient.Displaced(),
+                new ToClient.Slowed()));
         Stream.of(
                         new Event.Lease(3, 4),
                         new Event.Published("label", OBJECT),

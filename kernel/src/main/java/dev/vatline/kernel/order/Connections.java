@@ -52,12 +52,21 @@ public final class Connections {
     private static final int REVIEW_MILLIS = 250;
     private static final int STEP_WAITERS = 64;
 
+    /** A window must lapse, since it also counts calls that are held and may never be delivered. */
+    private static final int WINDOW_MILLIS = 1_000;
+
+    /** A window widens by one part in this many of what is delivered. */
+    private static final int WINDOW_GROWTH = 8;
+
     static final class Connection {
         long undeliveredBytes;
         boolean isCut;
 
-        /** Until when its calls are taken to queue for a vat that is behind, unless a later credit says otherwise. */
+        /** Its calls lately queued for a vat that was behind, so until this time it has a window. */
         long behindUntilMillis;
+
+        /** Just under what it had under way at the last such news, and a little more for each credit since. */
+        long windowBytes;
 
         /** When it is next looked at, or zero. */
         long reviewMillis;
@@ -68,8 +77,16 @@ public final class Connections {
         /** Continuations that run when it is cut. */
         Roster<Long> fearingCut = new Roster<>();
 
+        boolean isOverWindow(long nowMillis) {
+            return behindUntilMillis > nowMillis && undeliveredBytes > windowBytes;
+        }
+
         void write(Encoder out) {
-            out.number(undeliveredBytes).flag(isCut).number(behindUntilMillis).number(reviewMillis);
+            out.number(undeliveredBytes)
+                    .flag(isCut)
+                    .number(behindUntilMillis)
+                    .number(windowBytes)
+                    .number(reviewMillis);
             wantingRoom.write(out, (name, to) -> to.name(name));
             fearingCut.write(out, (name, to) -> to.name(name));
         }
@@ -79,6 +96,7 @@ public final class Connections {
             connection.undeliveredBytes = in.number();
             connection.isCut = in.flag();
             connection.behindUntilMillis = in.number();
+            connection.windowBytes = in.number();
             connection.reviewMillis = in.number();
             connection.wantingRoom = Roster.read(in, Decoder::name);
             connection.fearingCut = Roster.read(in, Decoder::name);
@@ -140,7 +158,7 @@ public final class Connections {
             actor.debt().bytes += bytes;
             actor.debt().paidUntilMillis = store.timeMillis();
         }
-        long quantum = Math.max(1, caps.softBytes() / QUANTA_IN_SOFT_LIMIT);
+        long quantum = quantumBytes();
         if (bytes < quantum
                 && new SplittableRandom(Position.of(kernel, links.sent(kernel))).nextLong(quantum) >= bytes) {
             return null;
@@ -154,7 +172,12 @@ public final class Connections {
         Connection row = connections.edit(charge.vat(), charge.connection());
         if (row != null) {
             row.undeliveredBytes -= charge.bytes();
-            row.behindUntilMillis = isBehind ? store.timeMillis() + REVIEW_MILLIS : 0;
+            if (isBehind) {
+                row.behindUntilMillis = store.timeMillis() + WINDOW_MILLIS;
+                row.windowBytes = Math.max(quantumBytes(), row.undeliveredBytes - 1);
+            } else {
+                row.windowBytes += charge.bytes() / WINDOW_GROWTH;
+            }
             review(charge.vat(), charge.connection(), row);
         }
     }
@@ -162,7 +185,7 @@ public final class Connections {
     /** Pays a debt off for the time that has passed, and returns how long to wait before trying again, or zero. */
     public long payOff(long vat, Debt debt) {
         long undeliveredBytes = undeliveredBytes(vat, debt.connection);
-        boolean isAhead = isAhead(vat, connections.peek(vat, debt.connection), debt.kernel);
+        boolean isAhead = isAhead(vat, debt);
         double crowding = isAhead ? 2 : (double) undeliveredBytes / (double) caps.softBytes();
         double bytesPerMilli =
                 (double) caps.slowestBytesPerSecond() / 1000 * StrictMath.pow(2, HALVINGS * Math.max(0, 2 - crowding));
@@ -174,6 +197,11 @@ public final class Connections {
             debt.paidUntilMillis = store.timeMillis();
         }
         return Math.min(isAhead ? Links.CROWDED_MILLIS : REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
+    }
+
+    /** Whether a debt's connection is ahead of something that will catch up by itself. */
+    public boolean isAhead(long vat, Debt debt) {
+        return isAhead(vat, connections.peek(vat, debt.connection), debt.kernel);
     }
 
     /** Whether a debt's connection is one of those that crowd a link just now. */
@@ -236,13 +264,16 @@ public final class Connections {
     /** It can be ahead of its own reading of answers, of the vats that it calls, or of its link. */
     private boolean isAhead(long vat, @Nullable Connection row, int kernel) {
         return mailboxes.isBehindWithAnswers(vat)
-                || (row != null
-                        && (row.behindUntilMillis > store.timeMillis() || crowdsLink(row.undeliveredBytes, kernel)));
+                || (row != null && (row.isOverWindow(store.timeMillis()) || crowdsLink(row.undeliveredBytes, kernel)));
     }
 
     private boolean crowdsLink(long undeliveredBytes, int kernel) {
         return undeliveredBytes > SMALL_SHARE_BYTES
                 && (undeliveredBytes > FAIR_SHARE_BYTES ? links.isCrowded(kernel) : links.isJammed(kernel));
+    }
+
+    private long quantumBytes() {
+        return Math.max(1, caps.softBytes() / QUANTA_IN_SOFT_LIMIT);
     }
 
     private long undeliveredBytes(long vat, int connection) {
@@ -268,8 +299,9 @@ public final class Connections {
         boolean waits = row.isCut || !row.wantingRoom.isEmpty();
         // A credit comes when the count falls, but nothing comes when the link clears.
         boolean needsAlarm = waits && (hasRoom || hasMoreToTell || !isLinkClear);
-        if (needsAlarm && row.reviewMillis == 0) {
-            row.reviewMillis = store.timeMillis() + (isLinkClear ? 1 : REVIEW_MILLIS);
+        boolean keepsWindow = row.undeliveredBytes <= 0 && row.behindUntilMillis > store.timeMillis();
+        if ((needsAlarm || keepsWindow) && row.reviewMillis == 0) {
+            row.reviewMillis = store.timeMillis() + (needsAlarm && isLinkClear ? 1 : REVIEW_MILLIS);
             alarms.set(
                     row.reviewMillis,
                     new Alarms.Alarm(Alarms.Kind.CONNECTION, vat, store.fresh(Names.Kind.RECORD), connection));

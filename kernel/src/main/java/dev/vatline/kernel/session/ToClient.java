@@ -26,6 +26,9 @@ public sealed interface ToClient {
      */
     record Displaced() implements ToClient {}
 
+    /** The client is ahead of something that its calls need, and should have fewer requests under way. */
+    record Slowed() implements ToClient {}
+
     static byte[] encode(List<ToClient> messages) {
         return new Encoder().list(messages, ToClient::write).finish();
     }
@@ -41,6 +44,7 @@ public sealed interface ToClient {
             case Numbered(long number, Event event) -> event.write(out.tag(2).number(number));
             case Ended(String reason) -> out.tag(3).text(reason);
             case Displaced _ -> out.tag(4);
+            case Slowed _ -> out.tag(5);
         }
     }
 
@@ -52,6 +56,7 @@ public sealed interface ToClient {
             case 2 -> new Numbered(in.number(), Event.read(in));
             case 3 -> new Ended(in.text());
             case 4 -> new Displaced();
+            case 5 -> new Slowed();
             default -> throw Decoder.unknown("kernel message", tag);
         };
     }

@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Connections;
@@ -74,7 +75,7 @@ final class Pacing {
         this.alarms = alarms;
         this.protocol = protocol;
         paces = store.table(Space.PACES, Pace::write, Pace::read);
-        calls = new Queues<>(store.table(Space.PACED_CALLS, Call::writeFields, Call::readFields));
+        calls = vats.pacedCalls;
         continuations = new Queues<>(store.table(Space.PACED_CONTINUATIONS, (id, out) -> out.name(id), Decoder::name));
     }
 
@@ -116,9 +117,14 @@ final class Pacing {
         }
     }
 
-    /** Whether those who call a vat should wait. */
-    boolean isBehind(Vat vat) {
-        return vats.isBehind(vat);
+    /** Tells the source of a call that has run, and asks it to wait if more such calls would only queue. */
+    void credit(Vat vat, Actor actor) {
+        Charge charge = actor.takeCharge();
+        if (charge != null) {
+            Pace pace = paces.peek(vat.id, actor.object());
+            long backlog = pace == null ? 0 : pace.calls.length();
+            protocol.replies.credit(charge, vats.isBehind(vat, backlog, charge.connection() == Charge.SESSION));
+        }
     }
 
     /** Notes what a turn owes. */

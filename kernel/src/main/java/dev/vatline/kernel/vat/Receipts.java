@@ -16,10 +16,13 @@ final class Receipts {
     /** A client that heard of all its requests at once would send as many again at once. */
     private static final int DEBTS_PER_PAYMENT = 8;
 
+    private static final int WARNING_MILLIS = 50;
+
     /** The requests from {@code first} on are not reported until this is paid. */
     private record Owed(long first, Debt debt) {}
 
     private final Deque<Owed> owed = new ArrayDeque<>();
+    private long nextWarningMillis;
 
     void add(long request, Debt debt) {
         Owed last = owed.peekLast();
@@ -50,6 +53,15 @@ final class Receipts {
             }
         }
         return 0;
+    }
+
+    /** Whether to tell the client to have less under way, which takes effect long before it misses its receipts. */
+    boolean takeWarning(long session, Connections connections, long nowMillis) {
+        if (owed.isEmpty() || nowMillis < nextWarningMillis || !connections.isAhead(session, owed.getLast().debt)) {
+            return false;
+        }
+        nextWarningMillis = nowMillis + WARNING_MILLIS;
+        return true;
     }
 
     /** Whether the latest request that left a debt went to a link that is still crowded. */

@@ -71,6 +71,10 @@ final class Reports {
                 continue;
             }
             Session session = sessions.peek(id);
+            if (attachment.isGreeted && attachment.receipts.takeWarning(id, charges, store.timeMillis())) {
+                outputs.add(
+                        new Output.ForClient(attachment.connection, ToClient.encode(List.of(new ToClient.Slowed()))));
+            }
             long waitMillis = attachment.receipts.payOff(id, charges);
             long allowedBytes = sharedBytes > 0 ? PACKET_BYTES : hasSmallEvents(attachment, session) ? OWN_BYTES : 0;
             long givenBytes = report(

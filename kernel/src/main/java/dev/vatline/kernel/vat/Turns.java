@@ -91,7 +91,7 @@ final class Turns {
         } else if (!effects.apply(actor, turn.acts(), turn.outcome(), isLast ? call.reply() : null)) {
             sending.answer(vat.id, call, turn.outcome(), actor.trace());
         }
-        replies.credit(actor.takeCharge(), pacing.isBehind(vat));
+        pacing.credit(vat, actor);
         pacing.charge(actor, false);
     }
 

@@ -2,6 +2,7 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Mailboxes;
 import dev.vatline.kernel.store.Agenda;
@@ -22,17 +23,29 @@ final class Vats implements Mailboxes {
     /** Each notice is a promise that has settled, a continuation that is ready, or a paced object to look at. */
     final Queues<Long> notices;
 
+    /** What waits for paced objects, by object. */
+    final Queues<Call> pacedCalls;
+
     private final Agenda agenda;
     private final Table<Vat> vats;
     private final Table<Mail> allMail;
+    private final Table<Call> allPacedCalls;
+
+    /** With more than this, what the calls under way need would be pushed out of memory. */
     private final int mostMail;
+
+    /** With more than this, each call already costs more, since collections and checkpoints copy the queues. */
+    private final int longMail;
 
     Vats(Store store, Settings settings, Agenda agenda) {
         mostMail = Math.max(LEAST_MAIL, settings.rowsInMemory() / 4);
+        longMail = Math.max(LEAST_MAIL, settings.rowsInMemory() / 16);
         this.agenda = agenda;
         vats = store.table(Space.VATS, Vat::write, Vat::read);
         allMail = store.table(Space.INBOXES, Mail::write, Mail::read);
         inboxes = new Queues<>(allMail);
+        allPacedCalls = store.table(Space.PACED_CALLS, Call::writeFields, Call::readFields);
+        pacedCalls = new Queues<>(allPacedCalls);
         notices = new Queues<>(store.table(Space.NOTICES, (name, out) -> out.name(name), Decoder::name));
         long system = Names.systemVat(store.kernel());
         if (vats.peek(system, 0) == null) {
@@ -66,14 +79,21 @@ final class Vats implements Mailboxes {
         return mail;
     }
 
-    /** Whether a vat has a backlog, in a kernel with so much mail that more would push what it needs out of memory. */
-    boolean isBehind(Vat vat) {
-        return allMail.size() > mostMail && vat.inbox.length() > BACKLOG_MAIL;
+    /**
+     * Whether a vat or one of its paced objects has a backlog, in a kernel that has too much of that. Slowing a client costs
+     * its kernel nothing, so that starts sooner.
+     */
+    boolean isBehind(Vat vat, long pacedBacklog, boolean isForClient) {
+        int limit = isForClient ? longMail : mostMail;
+        return (allMail.size() > limit && vat.inbox.length() > BACKLOG_MAIL)
+                || (allPacedCalls.size() > limit && pacedBacklog > BACKLOG_MAIL);
     }
 
+    /** While many calls wait to start more work, the answers to the work under way go first. */
     @Override
     public boolean isBehindWithAnswers(long id) {
-        Vat vat = allMail.size() > mostMail ? vats.peek(id, 0) : null;
+        int limit = allPacedCalls.size() > LEAST_MAIL ? longMail : mostMail;
+        Vat vat = allMail.size() > limit ? vats.peek(id, 0) : null;
         return vat != null && vat.answers > BACKLOG_MAIL;
     }
 

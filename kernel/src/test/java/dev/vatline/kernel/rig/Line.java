@@ -117,6 +117,7 @@ public final class Line {
                 }
                 case ToClient.Saved(long saved) -> unsaved.removeIf(request -> request.sequence() <= saved);
                 case ToClient.Numbered(long number, Event event) -> handle(number, event);
+                case ToClient.Slowed _ -> {}
                 case ToClient.Displaced _ -> throw new AssertionError("the rig abandons no connection");
                 case ToClient.Ended(String reason) -> {
                     ending = reason;
