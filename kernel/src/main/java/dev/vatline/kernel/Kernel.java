@@ -17,6 +17,9 @@ import java.util.List;
  * whose method threw anything but a {@code MalformedException} must be dropped, with its uncommitted rows.
  */
 public interface Kernel {
+    /** A client's packet is large if it has more than this. */
+    int SMALL_PACKET_BYTES = 16 << 10;
+
     /** Opens the kernel that {@code rows} hold. Empty rows are a new kernel. */
     static Kernel open(int id, Rows rows, Programs programs, Settings settings) {
         return new Machine(id, rows, programs, settings);
@@ -47,6 +50,9 @@ public interface Kernel {
      * by itself, whatever the client and the programs do.
      */
     boolean isClientAhead(long connection);
+
+    /** Whether a client's next large packet would probably only join a long queue for a link. */
+    boolean mayClientJoinJam(long connection);
 
     void clientDisconnected(long connection);
 

@@ -4,6 +4,7 @@ import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.link.Headings;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.session.Principal;
@@ -33,6 +34,7 @@ final class Machine implements Kernel {
     private final Alarms alarms;
     private final Hosting hosting;
     private final Protocol protocol;
+    private final Headings headings;
     private Pressure pressure = Pressure.NONE;
     private boolean hasStarted;
     private long steadyMillis;
@@ -49,6 +51,7 @@ final class Machine implements Kernel {
         alarms = new Alarms(store);
         hosting = new Hosting(store, settings, agenda, alarms, programs);
         protocol = hosting.protocol;
+        headings = new Headings(protocol.links);
     }
 
     @Override
@@ -92,7 +95,11 @@ final class Machine implements Kernel {
     @Override
     public void receiveFromClient(long connection, byte[] packet) {
         store.noteBytes(packet.length);
-        hosting.clients.receive(connection, packet);
+        if (packet.length > SMALL_PACKET_BYTES) {
+            headings.follow(connection, () -> hosting.clients.receive(connection, packet));
+        } else {
+            hosting.clients.receive(connection, packet);
+        }
     }
 
     @Override
@@ -101,7 +108,13 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public boolean mayClientJoinJam(long connection) {
+        return headings.mayJoinJam(connection);
+    }
+
+    @Override
     public void clientDisconnected(long connection) {
+        headings.forget(connection);
         hosting.clients.disconnected(connection);
     }
 
@@ -235,7 +248,7 @@ final class Machine implements Kernel {
 
     private boolean looksHeavy(Agenda.Task task) {
         return switch (task.kind()) {
-            case VAT -> hosting.scheduler.wasHeavy(task.subject());
+            case VAT -> hosting.scheduler.looksHeavy(task.subject());
             case PLACE -> protocol.forwarding.hasLongQueue(task.subject());
             case POSITION, SEAM, POSTPONED, LINGERING -> false;
         };

@@ -9,6 +9,7 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
@@ -37,14 +38,16 @@ public final class Relay {
             Context context) {}
 
     private final Store store;
+    private final Links links;
     private final Handles handles;
     private final Transit transit;
     private final Places places;
     private final Replies replies;
     private final Convoys convoys;
 
-    Relay(Store store, Handles handles, Transit transit, Places places, Replies replies, Convoys convoys) {
+    Relay(Store store, Links links, Handles handles, Transit transit, Places places, Replies replies, Convoys convoys) {
         this.store = store;
+        this.links = links;
         this.handles = handles;
         this.transit = transit;
         this.places = places;
@@ -64,6 +67,7 @@ public final class Relay {
         }
         store.noteBytes(
                 draft.through.home == store.kernel() ? steps.first().value().sizeBytes() : steps.sizeBytes());
+        links.noteSent(draft.through.home, steps.sizeBytes());
         Lineage lineage = reply.place() == Names.NONE
                 ? Lineage.NONE
                 : draft.lineage.call() == Names.NONE ? Lineage.of(reply.place()) : draft.lineage;

@@ -27,8 +27,9 @@ final class Habits {
         wasLeftIdle = isIdle;
     }
 
-    boolean wasHeavy() {
-        return lightSlices == 0;
+    /** A burst is often followed by a light slice, which pays its debt or hears its answers. */
+    boolean looksHeavy(long nowMillis) {
+        return lightSlices == 0 || burstKernel(nowMillis) != NO_KERNEL;
     }
 
     /** Whether its last few slices each changed and sent little. */

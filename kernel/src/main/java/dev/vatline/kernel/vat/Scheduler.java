@@ -79,8 +79,8 @@ public final class Scheduler {
         return isHeavy ? SLICE_STEPS : steps;
     }
 
-    public boolean wasHeavy(long id) {
-        return vats.edit(id).habits.wasHeavy();
+    public boolean looksHeavy(long id) {
+        return vats.edit(id).habits.looksHeavy(store.timeMillis());
     }
 
     public void ring(Alarms.Alarm alarm) {

@@ -42,7 +42,9 @@ public final class KernelDriver {
     /** How much input may wait in memory for a log that is not keeping up. */
     private static final long MAX_UNSEALED_BYTES = 16 << 20;
 
-    private static final int SMALL_PACKET_BYTES = 16 << 10;
+    /** While large packets wait for a link, one still comes in this often, so that no client is stopped. */
+    private static final long JAM_NANOS = 2_000_000_000;
+
     private static final int RESUMED_CLIENTS = 2;
     private static final int PACKET_OVERHEAD_BYTES = 64;
 
@@ -91,6 +93,7 @@ public final class KernelDriver {
     private boolean isStopped;
     private Loop.@Nullable Timer alarm;
     private long alarmNanos;
+    private long jamBulkNanos;
 
     public KernelDriver(int id, Kernel kernel, Leadership leadership, Loop loop, Outlet outlet, Recorder recorder) {
         this.id = id;
@@ -101,6 +104,7 @@ public final class KernelDriver {
         this.recorder = recorder;
         gauges = new Gauges(loop, leadership, clients);
         clientRation = new Ration(loop, leadership);
+        jamBulkNanos = loop.steadyNanos();
         kernel.observe(recorder);
         kernel.heed(gauges);
         queueStep();
@@ -134,6 +138,12 @@ public final class KernelDriver {
         return clientRation.hasRoom() && hasRoom();
     }
 
+    /** Whether to read one client's large packet now. Holding many clients back afterwards would be too late. */
+    public boolean admitsBulk(long connection) {
+        return hasRoomForBulk()
+                && (!kernel.mayClientJoinJam(connection) || loop.steadyNanos() - jamBulkNanos > JAM_NANOS);
+    }
+
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receive(int peer, byte[] packet) {
         gauges.received();
@@ -154,8 +164,9 @@ public final class KernelDriver {
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
-        boolean isBulk = packet.length > SMALL_PACKET_BYTES;
+        boolean isBulk = packet.length > Kernel.SMALL_PACKET_BYTES;
         clientRation.spend(isBulk ? packet.length : 0);
+        jamBulkNanos = isBulk && kernel.mayClientJoinJam(connection) ? loop.steadyNanos() : jamBulkNanos;
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
         tell(_ -> {
             boolean hasRoom = isBulk ? hasRoomForBulk() : hasRoom();
@@ -292,6 +303,8 @@ public final class KernelDriver {
             } else {
                 seal();
             }
+        } else if (hasMoreWork) {
+            gauges.respite.noteSlow(loop.steadyNanos());
         }
         hasMoreWork |= !heldBack.isEmpty() && hasRoomForBulk() && resumeClients();
         if (hasMoreWork && gauges.respite.isOn() && gathering.isCommitting()) {

@@ -1,7 +1,7 @@
 package dev.vatline.node.drive;
 
 /**
- * A pause for all but brief work, after a slow turn. A call needs four rounds of the loop for each commit: to be read, to
+ * A pause for all but brief work, after a slow turn or a whole step of turns that answered nobody. A call needs four rounds of the loop for each commit: to be read, to
  * run, to hear of its sync and to be written. Beside a chain of slow turns it would wait for one of them in each round.
  */
 final class Respite {
@@ -22,11 +22,17 @@ final class Respite {
 
     /** Follows each piece of work. */
     void look(long nowNanos) {
-        if (nowNanos - lookedNanos > SLOW_NANOS && !isOn) {
+        if (nowNanos - lookedNanos > SLOW_NANOS) {
+            noteSlow(nowNanos);
+        }
+        lookedNanos = nowNanos;
+    }
+
+    void noteSlow(long nowNanos) {
+        if (!isOn) {
             wasSlow = true;
             slowNanos = nowNanos;
         }
-        lookedNanos = nowNanos;
     }
 
     boolean isOn() {

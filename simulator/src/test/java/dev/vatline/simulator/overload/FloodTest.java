@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
@@ -122,6 +123,62 @@ class FloodTest {
         assertThat(works.client.await(target.taken())).isEqualTo(56 * 16);
     }
 
+    /** Each is slowed only once it has sent, and one packet from each would already be too much. */
+    @Test
+    void manyClientsThatSendAtOnceDelayABystanderByLessThanFiftyMilliseconds() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder bystander = works.pumpOn(0);
+        Sink quiet = works.sinkOn(1);
+        assertBarelyDelayed(works, bystander, quiet);
+        List<Sink> sinks = Stream.generate(() -> newSink(works, works.world.client("east"), 1))
+                .limit(20)
+                .toList();
+
+        sinks.forEach(sink -> sink.take(1, new byte[2 << 20]));
+
+        assertBarelyDelayed(works, bystander, quiet);
+        for (int vat = 2; vat < 2 + sinks.size(); vat++) {
+            assertThat(works.client.await(
+                            works.client.lookup("vat " + vat, Sink.class).taken()))
+                    .isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aJammedLinkStopsNoClientAndDoesNotSlowOneThatSendsElsewhere() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Client known = works.world.client("east");
+        Client unknown = works.world.client("east");
+        Sink first = newSink(works, works.world.client("east"), 0);
+        Sink one = newSink(works, known, 0);
+        Sink another = newSink(works, unknown, 0);
+        Flooder pump = works.pumpOn(0);
+        Sink far = works.sinkOn(1);
+        byte[] large = new byte[32 << 10];
+        one.take(1, large);
+        works.world.settle();
+        works.world
+                .network()
+                .setDelay(
+                        works.world.leaderOf(0).host(), works.world.leaderOf(1).host(), Duration.ofMillis(800));
+        pump.flood(far, new Flood(40, 1 << 20, 40));
+        works.world.run(Duration.ofMillis(100));
+        first.take(1, large);
+        works.world.run(Duration.ofMillis(10));
+
+        one.take(2, large);
+        another.take(1, large);
+        var knownSaved = known.saved();
+        var unknownSaved = unknown.saved();
+
+        works.world.run(Duration.ofMillis(100));
+        assertThat(knownSaved).isDone();
+        assertThat(unknownSaved).isNotDone();
+        works.world.run(Duration.ofSeconds(2));
+        assertThat(unknownSaved).isDone();
+        assertThat(works.world.kernel(0).census().unacknowledgedFrames()).isGreaterThan(10);
+    }
+
     /** Far below the soft limit, a longer queue would already push the calls' rows out of memory. */
     @Test
     void aVatThatFallsBehindSlowsItsCallerBeforeItsInboxIsLong() {
@@ -139,6 +196,12 @@ class FloodTest {
         assertThat(mostHeld.get()).isBetween(8_000L, 16_000L);
         works.assertDrained();
         assertThat(works.assertAccountedFor(pump, sink, 40_000)).isEqualTo(40_000);
+    }
+
+    private static Sink newSink(Waterworks works, Client client, int kernel) {
+        String name = works.nextName();
+        var _ = works.sinkOn(kernel);
+        return client.await(client.lookup(name, Sink.class));
     }
 
     private static void assertBarelyDelayed(Waterworks works, Flooder bystander, Sink quiet) {

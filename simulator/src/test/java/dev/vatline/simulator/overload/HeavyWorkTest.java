@@ -75,12 +75,7 @@ class HeavyWorkTest {
     void workThatIsPutOffHoldsNobodyUpAndSurvivesACrash() {
         Flooder pump = works.pumpOn(0);
         Flooder bystander = works.pumpOn(0);
-        works.world.kernel(0).heed(new Pressure() {
-            @Override
-            public boolean admitsHeavyWork() {
-                return false;
-            }
-        });
+        admitNoHeavyWork();
 
         Promise<Void> flooded = pump.flood(sink, FLOOD);
         works.world.run(Duration.ofSeconds(1));
@@ -92,6 +87,28 @@ class HeavyWorkTest {
         works.client.await(flooded);
         works.assertDrained();
         assertThat(works.assertAccountedFor(pump, sink, MESSAGES)).isEqualTo(MESSAGES);
+    }
+
+    @Test
+    void aVatThatHasSentABurstStillLooksHeavyAfterItsLightSlices() {
+        Flooder pump = works.pumpOn(0);
+        works.client.await(pump.flood(sink, new Flood(4, 16 << 10, 4)));
+        works.world.run(Duration.ofSeconds(1));
+        admitNoHeavyWork();
+
+        pump.flood(sink, FLOOD);
+        works.world.run(Duration.ofSeconds(1));
+
+        assertThat(works.client.await(sink.taken())).isEqualTo(4);
+    }
+
+    private void admitNoHeavyWork() {
+        works.world.kernel(0).heed(new Pressure() {
+            @Override
+            public boolean admitsHeavyWork() {
+                return false;
+            }
+        });
     }
 
     private void assertLeavesInPortions(Runnable flood) {

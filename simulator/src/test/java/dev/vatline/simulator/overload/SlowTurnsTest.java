@@ -41,6 +41,16 @@ class SlowTurnsTest {
 
     /** Gives the mean time of a bystander's call, in slow turns. */
     public static final class Run implements LongFunction<Double> {
+        private final Duration turn;
+
+        public Run() {
+            this(SLOW_TURN);
+        }
+
+        Run(Duration turn) {
+            this.turn = turn;
+        }
+
         @Override
         public Double apply(long seed) {
             int[] slowTurns = {0};
@@ -53,7 +63,7 @@ class SlowTurnsTest {
                     .turnTimes(delivery -> {
                         boolean isSlow = delivery.vatName().equals("slow");
                         slowTurns[0] += isSlow ? 1 : 0;
-                        return isSlow ? SLOW_TURN : Duration.ZERO;
+                        return isSlow ? turn : Duration.ZERO;
                     })
                     .start();
             Client client = world.client("east");
@@ -73,7 +83,7 @@ class SlowTurnsTest {
                 client.await(bystander.turns());
                 waitedNanos += world.nowNanos() - sentNanos;
             }
-            double turnNanos = (double) SLOW_TURN.toNanos();
+            double turnNanos = (double) turn.toNanos();
             assertThat(slowTurns[0] * turnNanos / (world.nowNanos() - startNanos))
                     .as("the chain's share of the time")
                     .isGreaterThan(0.85);
@@ -84,6 +94,12 @@ class SlowTurnsTest {
     @Test
     void aBystanderWaitsOnlyForTheTurnThatIsRunningAndTheChainKeepsItsPace() {
         assertThat(new Run().apply(1)).isLessThan(1);
+    }
+
+    /** Four of these fill a step. */
+    @Test
+    void besideAChainOfQuickerTurnsItWaitsOnlyForTheStepThatIsRunning() {
+        assertThat(new Run(Duration.ofNanos(600_000)).apply(1)).isLessThan(4);
     }
 
     @Test

@@ -45,6 +45,10 @@ final class Waterworks {
         return make(Sink.class, Counter.class, kernel);
     }
 
+    String nextName() {
+        return "vat " + vats;
+    }
+
     List<Backlog> backlogs(int kernel) {
         return world.kernel(kernel).backlogs(1_000);
     }
@@ -65,7 +69,8 @@ final class Waterworks {
     }
 
     private <T extends Remote> T make(Class<T> type, Class<? extends Durable<?>> program, int kernel) {
-        return client.await(
-                client.create("vat " + vats++, type, Blueprint.of(program).onKernel(kernel)));
+        String name = nextName();
+        vats++;
+        return client.await(client.create(name, type, Blueprint.of(program).onKernel(kernel)));
     }
 }
