@@ -21,8 +21,8 @@ all, in a 50 s run of the kernel's tests. The end-to-end tests give that compile
 The whole suite then took 360 and 455 s on twelve cores that others were using too, and 771 s on two. It had grown meanwhile, most of all the kernel's
 tests. Two cores are busy for four fifths of that time, so more overlap cannot bring it to ten minutes. Only less work can.
 
-On a quieter machine of 32 cores (load 20 to 27), `taskset -c 26,27 mvn verify` took 442 s from a clean clone, with 697 s of processor time. Eleven
-tests of the web port were skipped there. The command line's module took 242 s, the simulator 64 s and the kernel 45 s. So much of the 771 s may have
+On a quieter machine of 32 cores (load 25 to 31), `mvn verify` on two of them took 533 s from a clean clone, with 855 s of processor time. Without
+the packages for the JavaScript tests it took 442 s. Of the 533, the command line's module took 314 s, the simulator 77 s and the kernel 44 s. So much of the 771 s may have
 been the load. Profiles of the last two were flat but for one place: the oracle's search for the slower case walked the path of every copy that a vat
 had ever had. It now skips the copies that are too old. The five long seeds went from 19.8, 21.5 and 19.6 s to 14.0, 15.5 and 14.0 s on one core, with
 the same reports there and on 500 short seeds, whose time did not improve.
