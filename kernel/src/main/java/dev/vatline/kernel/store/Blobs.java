@@ -2,14 +2,15 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.kernel.bytes.Hashes;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The large arrays inside tables' rows. Each is stored once, under a number, and a row holds only that number. So an
@@ -18,23 +19,42 @@ import java.util.function.Function;
  * <p>Arrays are told apart by identity and never compared. An equal array that came another way is another blob.
  */
 final class Blobs {
-    /** The blobs that one stored row mentions, and the bytes that they come to. */
-    record Mentions(long[] numbers, int sizeBytes) {
-        static final Mentions NONE = new Mentions(new long[0], 0);
+    /** One that rows in memory mention. */
+    static final class Blob {
+        private static final int HASHED_BYTES = 256;
+
+        private final byte[] bytes;
+        private long number;
+        private int cachedMentions;
+
+        private Blob(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        int sizeBytes() {
+            return bytes.length;
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Blob blob && bytes == blob.bytes;
+        }
+
+        @Override
+        public int hashCode() {
+            return bytes.length + Hashes.of(bytes, 0, Math.min(bytes.length, HASHED_BYTES));
+        }
     }
 
     private final Rows rows;
     private final Encoder encoder;
+    private final Map<Blob, Blob> cached = new HashMap<>();
+    private final List<Blob> mentioned = new ArrayList<>();
 
-    /** The number that an array had when it was last stored or loaded. That blob may have gone since. */
-    @SuppressWarnings("UndefinedEquals") // Identity is what is wanted.
-    private final Map<byte[], Long> numbers = new WeakHashMap<>();
-
-    /** Released at the next flush, when the rows that take them over have been written. */
-    private final List<Mentions> unmentioned = new ArrayList<>();
-
-    private final List<Long> mentioned = new ArrayList<>();
-    private int mentionedBytes;
+    // These wait for the end of the flush, when the rows that take them over have been written.
+    private final List<Blob> unmentioned = new ArrayList<>();
+    private final List<Blob> uncached = new ArrayList<>();
 
     /** The latest number. None is used twice. */
     long last;
@@ -61,57 +81,64 @@ final class Blobs {
     }
 
     /** Those of the row that has just been encoded or decoded. */
-    Mentions takeMentions() {
+    List<Blob> takeMentions() {
         if (mentioned.isEmpty()) {
-            return Mentions.NONE;
+            return List.of();
         }
-        Mentions taken =
-                new Mentions(mentioned.stream().mapToLong(Long::longValue).toArray(), mentionedBytes);
+        List<Blob> taken = List.copyOf(mentioned);
         mentioned.clear();
-        mentionedBytes = 0;
         return taken;
     }
 
     /** Follows the replacement or deletion of a stored row. */
-    void unmention(Mentions mentions) {
-        if (mentions.numbers.length > 0) {
-            unmentioned.add(mentions);
-        }
+    void unmention(Blob blob) {
+        unmentioned.add(blob);
+        uncache(blob);
+    }
+
+    /** Follows a row's leaving memory. */
+    void uncache(Blob blob) {
+        uncached.add(blob);
     }
 
     /** Deletes the blobs that no row mentions any more. */
     void flush() {
-        for (Mentions mentions : unmentioned) {
-            Arrays.stream(mentions.numbers).forEach(this::release);
-        }
+        unmentioned.forEach(blob -> release(blob.number));
         unmentioned.clear();
+        for (Blob blob : uncached) {
+            if (--blob.cachedMentions == 0) {
+                cached.remove(blob);
+            }
+        }
+        uncached.clear();
     }
 
     private long mention(byte[] bytes) {
-        Long known = numbers.get(bytes);
-        long count = known == null ? 0 : count(known);
-        if (known != null && count > 0) {
-            rows.put(countKey(known), encoded(count + 1));
-            note(known, bytes);
-            return known;
+        Blob blob = note(bytes);
+        if (blob.cachedMentions > 1) {
+            rows.put(countKey(blob.number), encoded(count(blob.number) + 1));
+        } else {
+            blob.number = ++last;
+            rows.insert(Key.toBytes(Space.BLOBS, last, 0), bytes);
+            rows.insert(countKey(last), encoded(1));
         }
-        last++;
-        rows.insert(Key.toBytes(Space.BLOBS, last, 0), bytes);
-        rows.insert(countKey(last), encoded(1));
-        note(last, bytes);
-        return last;
+        return blob.number;
     }
 
     private byte[] load(long number) {
         byte[] bytes = fetch(rows, number);
-        note(number, bytes);
-        return bytes;
+        Blob blob = cached.get(new Blob(bytes));
+        // The same array may have been stored again, while no row in memory knew its number.
+        byte[] own = blob == null || blob.number == number ? bytes : bytes.clone();
+        note(own).number = number;
+        return own;
     }
 
-    private void note(long number, byte[] bytes) {
-        numbers.put(bytes, number);
-        mentioned.add(number);
-        mentionedBytes += bytes.length;
+    private Blob note(byte[] bytes) {
+        Blob blob = cached.computeIfAbsent(new Blob(bytes), Function.identity());
+        blob.cachedMentions++;
+        mentioned.add(blob);
+        return blob;
     }
 
     private void release(long number) {
@@ -125,8 +152,7 @@ final class Blobs {
     }
 
     private long count(long number) {
-        byte[] row = rows.get(countKey(number));
-        return row == null ? 0 : Decoder.whole(row, Decoder::number);
+        return Decoder.whole(Objects.requireNonNull(rows.get(countKey(number))), Decoder::number);
     }
 
     private static byte[] countKey(long number) {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.store;
 
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ final class Slots<V> {
 
         boolean isStored;
         int sizeBytes;
-        Blobs.Mentions blobs = Blobs.Mentions.NONE;
+        List<Blobs.Blob> blobs = List.of();
         private boolean wasUsed = true;
         private @Nullable Slot<V> next;
 

@@ -193,7 +193,11 @@ public final class Table<V> {
         dirty.clear();
         addedOrRemoved = null;
         while (cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES) {
-            cachedBytes -= cache.evict().sizeBytes;
+            Slot<V> evicted = cache.evict();
+            if (!evicted.blobs.isEmpty()) {
+                evicted.blobs.forEach(store.blobs::uncache);
+            }
+            cachedBytes -= evicted.sizeBytes;
             cachedSize--;
         }
         cache.trim();
@@ -253,15 +257,18 @@ public final class Table<V> {
         } else if (slot.isStored) {
             store.rows().delete(Key.toBytes(space, slot.major, slot.minor));
             cache.remove(slot);
-            noteStored(slot, 0, Blobs.Mentions.NONE);
+            noteStored(slot, 0, List.of());
         }
         slot.isStored = value != null;
     }
 
-    private void noteStored(Slot<V> slot, int rowBytes, Blobs.Mentions blobs) {
-        store.blobs.unmention(slot.blobs);
-        slot.blobs = blobs;
-        int sizeBytes = rowBytes + blobs.sizeBytes();
+    private void noteStored(Slot<V> slot, int rowBytes, List<Blobs.Blob> blobs) {
+        int sizeBytes = rowBytes;
+        if (!(blobs.isEmpty() && slot.blobs.isEmpty())) {
+            slot.blobs.forEach(store.blobs::unmention);
+            slot.blobs = blobs;
+            sizeBytes += blobs.stream().mapToInt(Blobs.Blob::sizeBytes).sum();
+        }
         cachedBytes += sizeBytes - slot.sizeBytes;
         slot.sizeBytes = sizeBytes;
     }

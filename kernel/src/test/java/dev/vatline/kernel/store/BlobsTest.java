@@ -50,6 +50,21 @@ class BlobsTest {
         assertThat(events.peek(1, 1)).containsExactly(large);
     }
 
+    @Test
+    void anArrayThatIsStoredAgainAfterItsRowLeftMemoryHasTwoBlobsThatEachGo() {
+        open(0);
+        inboxes.add(1, 1, List.of(large));
+        store.flush();
+        events.add(1, 1, List.of(large));
+        store.flush();
+        assertThat(keys(Space.BLOBS)).hasSize(2);
+
+        assertThat(inboxes.remove(1, 1)).containsExactly(large);
+        assertThat(events.remove(1, 1)).containsExactly(large);
+        store.flush();
+        assertThat(keys(Space.BLOBS)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2, 1000})
     void rowsReadBackAsWrittenAndLeaveNothing(int cachedRows) {
