@@ -11,7 +11,6 @@ import java.lang.management.MemoryType;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 
 /**
@@ -50,8 +49,12 @@ public final class Lifeguard {
     private static final class Post implements Watchdog.Subject {
         private static final List<MemoryPoolMXBean> KEPT_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool ->
-                        pool.getType() == MemoryType.HEAP && !pool.getName().matches(".*(Eden|Young).*"))
+                        pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
                 .toList();
+
+        /** ZGC has one pool for new objects, whether or not they have outlived a collection. */
+        private static final boolean COUNTS_GARBAGE =
+                KEPT_POOLS.stream().anyMatch(pool -> pool.getName().contains("Young"));
 
         private final Thread thread = Thread.currentThread();
 
@@ -63,10 +66,13 @@ public final class Lifeguard {
         private long seenAllocatedBytes;
         private long seenKeptBytes;
 
+        /** Whether the turn may be taking the place of garbage, so that the heap does not grow. */
+        private boolean isGrowthHidden;
+
         Post() {
             // Loading these classes at the first need would give a turn time to fill the heap.
             var _ = isInProgram();
-            var _ = keptBytes();
+            var _ = isGorging();
         }
 
         Turn run(Programs programs, Delivery delivery) {
@@ -102,39 +108,54 @@ public final class Lifeguard {
             if (now % 2 == 0) {
                 return isNew ? Finding.BUSY : Finding.IDLE;
             }
-            long allocatedBytes = Meter.THREADS.getThreadAllocatedBytes(thread.threadId());
-            long keptBytes = keptBytes();
-            seenAllocatedBytes = isNew ? allocatedBytes : seenAllocatedBytes;
-            seenKeptBytes = isNew ? keptBytes : Math.min(seenKeptBytes, keptBytes);
-            long filledBytes = Math.min(allocatedBytes - seenAllocatedBytes, keptBytes - seenKeptBytes);
-            long roomBytes = HEAP_BYTES - COLLECTOR_BYTES - seenKeptBytes;
-            if (canStop && filledBytes > HEAP_BYTES / 3) {
-                stop(now, new Meter.TurnAborted("it filled a third of the heap"));
-            } else if (canStop && filledBytes > Math.max(HEAP_BYTES / 8, roomBytes / 2)) {
-                // The heap may be full of garbage, so the backstop collects that and gives the turn a second try.
-                stop(now, new OutOfMemoryError("a turn took half of what was left of the heap"));
+            if (isNew) {
+                seenAllocatedBytes = allocatedBytes();
+                seenKeptBytes = Long.MAX_VALUE;
+                isGrowthHidden = COUNTS_GARBAGE;
             }
-            return allocatedBytes - seenAllocatedBytes > HEAP_BYTES / 32 ? Finding.OVERDUE : Finding.BUSY;
-        }
-
-        /** What has outlived a collection. */
-        private static long keptBytes() {
-            return KEPT_POOLS.stream()
-                    .mapToLong(pool -> pool.getUsage().getUsed())
-                    .sum();
-        }
-
-        private void stop(long guilty, Error error) {
-            BooleanSupplier isSafe = () -> {
-                boolean isThere = turn.get() == guilty && isInProgram();
-                if (isThere) {
-                    wasStopped = true;
-                }
-                return isThere;
-            };
-            for (int tries = 0; tries < TRIES && !Stopper.stopIf(thread, isSafe, error); tries++) {
+            for (int tries = 0; canStop && tries < TRIES && isGorging() && !stop(now); tries++) {
                 LockSupport.parkNanos(RETRY_NANOS);
             }
+            return allocatedBytes() - seenAllocatedBytes > HEAP_BYTES / 32 ? Finding.OVERDUE : Finding.BUSY;
+        }
+
+        private long allocatedBytes() {
+            return Meter.THREADS.getThreadAllocatedBytes(thread.threadId());
+        }
+
+        /** How much the heap has grown, as far as this turn can be the cause. */
+        private long filledBytes() {
+            long keptBytes = KEPT_POOLS.stream()
+                    .mapToLong(pool -> pool.getUsage().getUsed())
+                    .sum();
+            seenKeptBytes = Math.min(seenKeptBytes, keptBytes);
+            return Math.min(
+                    allocatedBytes() - seenAllocatedBytes, isGrowthHidden ? HEAP_BYTES : keptBytes - seenKeptBytes);
+        }
+
+        private boolean isGorging() {
+            return filledBytes()
+                    > Math.clamp((HEAP_BYTES - COLLECTOR_BYTES - seenKeptBytes) / 2, HEAP_BYTES / 8, HEAP_BYTES / 3);
+        }
+
+        private boolean stop(long suspect) {
+            return Stopper.stopIf(thread, () -> convict(suspect), new Meter.TurnAborted("it was filling the heap"));
+        }
+
+        /** The thread is held still. If garbage could be to blame, that is collected first. */
+        private boolean convict(long suspect) {
+            if (turn.get() != suspect || !isInProgram()) {
+                return false;
+            }
+            if (COUNTS_GARBAGE || filledBytes() <= HEAP_BYTES / 3) {
+                System.gc();
+                isGrowthHidden = false;
+                if (!isGorging()) {
+                    return false;
+                }
+            }
+            wasStopped = true;
+            return true;
         }
 
         /** Whether it is in code that could get an error from any allocation, and that the node shares nothing with. */

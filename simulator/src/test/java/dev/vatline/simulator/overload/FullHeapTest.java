@@ -13,7 +13,8 @@ import dev.vatline.simulator.World;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Class-path turns that run out of heap. The heap is not simulated, so this world has a small JVM to itself. */
 class FullHeapTest {
@@ -71,13 +72,14 @@ class FullHeapTest {
         }
     }
 
-    @Test
-    void aTurnIsTriedTwiceAndOneThatFillsTheHeapIsUndone() throws IOException, InterruptedException {
-        assertThat(OtherJvm.run(FullHeapTest.class, "-Xmx128m", "--enable-native-access=ALL-UNNAMED"))
+    @ParameterizedTest
+    @ValueSource(strings = {"-XX:+UseG1GC", "-XX:+UseZGC"})
+    void aTurnIsTriedTwiceAndOneThatFillsTheHeapIsUndone(String collector) throws IOException, InterruptedException {
+        assertThat(OtherJvm.run(FullHeapTest.class, collector, "-Xmx128m", "--enable-native-access=ALL-UNNAMED"))
                 .containsExactly(
                         "1",
                         "the turn was undone because it asked for more memory than there is",
-                        "the turn was undone because it filled a third of the heap",
+                        "the turn was undone because it was filling the heap",
                         "1",
                         "interrupted: false");
     }
