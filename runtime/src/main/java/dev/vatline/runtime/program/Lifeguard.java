@@ -27,6 +27,7 @@ public final class Lifeguard {
     /** What a collection needs to copy into, and what the other threads take meanwhile. */
     private static final long COLLECTOR_BYTES = 32 << 20;
 
+    private static final long SPARED_BYTES = 1 << 20;
     private static final long RETRY_NANOS = 100_000;
     private static final Pattern NODE_CLASS =
             Pattern.compile("dev\\.vatline\\.(api|kernel|log|runtime)\\.|org\\.rocksdb\\.");
@@ -65,6 +66,7 @@ public final class Lifeguard {
         private long seenTurn;
         private long seenAllocatedBytes;
         private long seenKeptBytes;
+        private long sparedUntilBytes;
 
         /** Whether the turn may be taking the place of garbage, so that the heap does not grow. */
         private boolean isGrowthHidden;
@@ -144,7 +146,7 @@ public final class Lifeguard {
 
         /** The thread is held still. If garbage could be to blame, that is collected first. */
         private boolean convict(long suspect) {
-            if (turn.get() != suspect || !isInProgram()) {
+            if (turn.get() != suspect || allocatedBytes() < sparedUntilBytes || !isInProgram()) {
                 return false;
             }
             if (COUNTS_GARBAGE || filledBytes() <= HEAP_BYTES / 3) {
@@ -155,6 +157,8 @@ public final class Lifeguard {
                 }
             }
             wasStopped = true;
+            // It may not run for a while, and a second error would then strike after the turn had ended.
+            sparedUntilBytes = allocatedBytes() + SPARED_BYTES;
             return true;
         }
 

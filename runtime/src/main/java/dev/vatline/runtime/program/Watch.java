@@ -94,7 +94,10 @@ final class Watch implements Watchdog.Subject {
         } else if (nanos - callerSeenNanos >= STUCK_NANOS) {
             Meter.TurnAborted error = new Meter.TurnAborted(excess);
             error.setStackTrace(stack);
-            Stopper.stopIf(thread, () -> isStillIn(seen), error);
+            if (Stopper.stopIf(thread, () -> isStillIn(seen), error)) {
+                // It may not run for a while, and a second error would then strike after the turn had ended.
+                caller = null;
+            }
         }
     }
 
