@@ -42,6 +42,30 @@ at first one slice earned trust, so a hundred new vats were all trusted on the s
 Guessing cannot catch vats that were light and then all burst together. Two exact designs were left unbuilt. A second lane on each link needs a lane in
 every position and fence. Undoing a turn whose sends turn out to be large needs a call that can be delivered again after its references have been adopted.
 
+## What was ahead of a small call
+
+After all that, p99 was still 50 to 95 ms over the usual, and the link was blamed. So the slowest calls were laid beside every step, seal, sync, checkpoint and
+collection of over 3 ms, in all processes on one clock. The link hardly appeared.
+
+| Beside | Where the time went | Change |
+|---|---|---|
+| `burst`, `hot`, `bulk`, a held flood | In the caller's own kernel. Each acknowledgment freed megabytes of the link, and they were filled in batches of up to 4 MiB. A round of the loop took 20 to 30 ms, and a commit 30 to 60. A call needs three commits, and several rounds for each. | Heavy work gets 256 KiB a commit. It is put off in a lane of the agenda, which replaced the alarms that waited for a strained disk. |
+| The same | 500 collector pauses a node in 20 s. Packets of 1 MiB and the log's frames are humongous to G1, and each few began a marking cycle. | Packets of 256 KiB. Regions of 4 MiB then left 100 to 360 pauses. |
+| `rows` | Not the writing. Reading back is a chain of light turns, and a call waited for seven steps of it: 14 ms at the median. | The pause that follows a slow turn also follows a step that put nothing out: 3 ms. |
+| `crowd`, `large` | On the link. A client is slowed only after it has sent, and one packet from each was 50 MiB or more. | A large packet stays in its socket while the link that it probably wants is jammed. `crowd`'s median call fell from 351 ms to 82. |
+
+The trace also showed that calls no longer counted toward a vat's bursts, only answers. That line had been lost in an earlier change, and no test had missed it.
+
+| Tried | Against it |
+|---|---|
+| Portions of 512 KiB | A held flood filled at 154 to 178 MiB/s and not 115 to 122, but p99 was 25 to 39 ms over and not 21 to 24. |
+| Steps of 0.5 ms for everything | As good for `rows`, but a busy kernel would seal four times as often. Two runs of `bench calls` were too noisy to clear it. |
+| Looking only at a vat's last slice | A burst is followed by a light slice that pays its debt, so the next burst was a surprise again. |
+
+Most of the slow syncs that remain were not the nodes' doing: 11 of 50, and 5 of 37, overlapped a checkpoint, on a disk that other work shared.
+The tail of `crowd` and `deaf` comes when the benchmark's own clients all start or wake on the nodes' cores. `large` and `turns` wait for one or two messages of
+16 MiB in each direction, and only a second lane, with messages cut into pieces, would change that.
+
 ## Cold promises
 
 Resolving three million promises spent 60% of its time in RocksDB's point reads, about eight for each promise. Names count up, so the rows that are wanted next are
