@@ -71,7 +71,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Benchmarks](benchmarks.md) | What they measure, and what they first got wrong |
 | [Baseline](baseline.md) | The first complete figures, and the tuning before them |
 | [Throughput](throughput.md) | What a batched call costs, and each attempt to lower it |
-| [Sizes](sizes.md) | Timing everything else at ten times its size, and making deep pipelines linear |
+| [Sizes](sizes.md) | Timing everything else at ten times its size: deep pipelines, large values and large tables |
 | [A thousand nodes](thousand-nodes.md) | What grows with the cluster, in the simulator |
 | [600 processes on one machine](one-machine.md) | CPU and not memory is the limit: 600 compilers, all-to-all handshakes, and what did not help |
 | [Scale](scale.md) | From 9 processes to 600 real machines |

@@ -61,8 +61,109 @@ What went wrong on the way:
 
 Checking a jar takes about a millisecond a class, and it ran in the host's turn. While a program of 2,000 classes was upgraded,
 another vat's call waited 2.8 s, which is longer than a leader may be silent. Jars now load on a thread of their own while a step
-polls, and the same call waited 0.5 s. Nothing depends on that thread: a new leader finds nothing loading, and loads in the turn.
-The catch was order. A small jar could have overtaken a large one, so the changes to one program queue behind each other.
+polls, and the same call waited 0.5 s. The catch was order. A small jar could have overtaken a large one, so the changes to one
+program queue behind each other.
+
+A new leader still loaded in the turn. Followers could load ahead, but they read no rows, and that would not help a restart. So the
+scheduler now asks whether a vat's code is ready, and puts the vat off for 25 ms if not. It asks for each jar only once, and then lets the
+turn load it or fail, so a jar that the collector keeps dropping cannot starve its vats.
+
+## Large values
+
+This section and the next two were measured on six cores, with a load average of 20 to 40, and the same build varied by a factor of two
+from one quarter of an hour to the next. Figures are of single runs, and those in one table's column were taken in turn unless it says otherwise.
+
+A client's call and its answer were logged five times on each replica: in both outboxes, in the result's place, in the session's entry
+and in its event. The profile was flat, so we guessed that those copies were the whole cost. The collector's log showed another that was
+as large. Arrays of 512 KiB are humongous in regions of 1 MiB, they started a marking ten times a second, each marking ended by shrinking
+the heap, and then every page faulted again.
+
+| 50 values of 1 MiB, not in turn | ms | CPU ms |
+|---|---|---|
+| As it was | 2,009, 1,721 | 5,460, 5,860 |
+| A fixed heap of 2 GiB, which an idle node cannot afford | 992 | 3,380 |
+| Regions of 8 MiB | 1,393 | 3,960 |
+| A heap that keeps 70 to 90% free | 1,407 | 4,640 |
+| A heap that never shrinks | 1,179 | 4,130 |
+| That, with regions of 4 MiB | 1,006 | 3,510 |
+
+The last was kept. An idle node is no larger, and G1 never shrank an idle heap anyway, since it marks only under load. With the first
+option alone, `bench overload --held 1g` peaked at 790 MB resident against 616. With both it was 581.
+
+For the copies there were three options.
+
+1. *The event points at the entry.* It saves one copy of five, and only for clients. Not built.
+2. *A batch refers back to bytes that it already has.* The overlay and the checkpoint would still hold three copies, and any later change to
+   a count in the row would log the value again. Not built.
+3. *Large arrays are rows of their own, with counts.* Built, as `Blobs`, below every table, so no other part of the kernel knows. Three
+   copies remain. The first version found an array's number in a weak map, which the architecture's test refused: a kernel must not depend on
+   the collector. It now knows the arrays of the rows that are in memory.
+
+| Three runs in turn, ms | 500 of 64 KiB | 50 of 1 MiB | 50 lists |
+|---|---|---|---|
+| Before | 778, 759, 761 | 985, 1,148, 942 | 496, 517, 569 |
+| Blobs, and a heap that never shrinks | 655, 563, 527 | 728, 576, 674 | 432, 381, 363 |
+| And regions of 4 MiB | 685, 524, 625 | 589, 581, 629 | 361, 331, 383 |
+
+Each byte is still logged nine times in all, and crosses a TLS connection ten times. Of the loops' and writers' time, system calls are 31%, copying 9%, and
+clearing new arrays 4%.
+
+## Large tables
+
+Removing 200,000 rows had gone from 0.77 s to 2.4 s. A removal read the old row to release its references. That costs ten times as much
+once the row is in RocksDB, and whether it is depends on where a checkpoint happens to fall: one build took from 0.6 to 1.9 s. At
+2,000,000 rows, reading rows for puts, gets and removals was 81% of the leader's time.
+
+Each object now has a `RowHistory`. Until one of its rows mentions a name, a removal reads nothing. A put also read, to tell the store that its
+row is new, so that a row with a short life leaves no deletion behind. That matters only to an object that removes rows, so the others skip it.
+
+| 2,000,000 rows, s | Put | Get | Remove |
+|---|---|---|---|
+| Before, with the profiler, and not in turn | 17.4 | 28.4 | 30.7 |
+| Removals unread | 10.9, 10.3, 10.7 | 15.4, 14.6, 16.2 | 2.8, 2.5, 2.9 |
+| And puts unread, and few trial runs kept | 4.3, 4.9 | 13.5, 13.0 | 2.8, 2.7 |
+
+The first row's gets differ from the second's only by the machine. At the usual size, removing took 1,033, 970 and 617 ms before, and 218,
+205 and 215 after.
+
+**Random reads remain slow**, at about 6 µs against 0.8 in the overlay. RocksDB is 78% of a read: 28 for the data block, 19 for filters and
+15 for the index, nearly all of it waiting for memory. A tenth was ours. `ReadAhead` tries a short run now and then, and kept over a thousand
+of those that were never used, which every read searched. It keeps 32 now. RocksDB's options were tried on it alone:
+
+| µs a read | Of a row that is there | Of one that is not |
+|---|---|---|
+| As it is | 7.4 to 9.6 | 2.4 to 3.1 |
+| Pinned filters and indexes, hashed data blocks, blocks of 2 KiB, the clock cache, or all files open: each alone | 8.0 to 9.4 | 2.4 to 3.0 |
+| Mapped files | 7.9 to 8.6 | 4.3 to 4.7 |
+| Four times the cache | 8.2 to 9.4 | 2.5 to 3.4 |
+| Reads that do not fill the cache | 7.0 | 2.4 to 2.5 |
+| Whole filters and indexes | 6.8 to 8.0 | 1.6 to 1.9 |
+| Those, pinned and hashed, with four times the cache | 5.6 to 7.3 | 1.4 to 1.5 |
+| A denser index, or larger pieces of it | 6.8 to 10.6 | 2.2 to 2.9 |
+
+The last looked free, but a second series gave 4.8 to 5.4 with both against 4.5 to 5.3 without. The others that gain either let memory grow with the rows,
+or would keep no hot row in the cache. None was kept.
+
+## What grows faster than its size
+
+Earlier runs had most cases growing twentyfold or more. That was cold nodes on a busy machine. With warm ones, the client, sockets, POST and
+creating vats grew 6 to 10 times. Timers grew 18 to 28 times, and a promise's holders 16 and 28. Their profiles have no quadratic part. Their rows
+outlive the overlay, so each is hashed, sorted, written and compacted on three replicas, which a row at the usual size never is.
+
+| 500,000 timers, s | Set | Set and run | Cancel |
+|---|---|---|---|
+| Before | 4.1 | 6.7 | 6.2 |
+| An alarm that must be there is deleted unread, and a checkpoint sorts numbers instead of keys | 4.1 | 5.8 | 3.5 |
+
+Reading alarms was a quarter of the leader's time, and sorting an eighth of all processor time. More memory was tried next, twice in turn, and bought too little:
+
+| Ten times the size, s | Hand a promise out | Resolve it | Set timers | Set and run | Cancel |
+|---|---|---|---|---|---|
+| As it is | 4.2, 4.2 | 2.0, 2.1 | 3.4, 3.2 | 5.4, 5.3 | 2.4, 2.5 |
+| Four times the cached rows | 4.0, 4.2 | 1.6, 1.7 | 3.3, 3.4 | 5.5, 5.3 | 2.7, 2.5 |
+| Four times the overlay, and the log between checkpoints | 4.4, 4.6 | 1.9, 1.9 | 3.4, 3.7 | 5.4, 4.9 | 3.1, 3.1 |
+
+What is left on the leader is the overlay's hash table and tree, at three tenths, and RocksDB, at a fifth.
 
 ## Smaller things
 
@@ -73,11 +174,5 @@ The catch was order. A small jar could have overtaken a large one, so the change
 
 ## Looked at, and left
 
-- **Large values** are the slowest thing per byte. A client's call and its answer are logged five times on each replica: in both
-  outboxes, in the result's place, in the session's entry and in its event. The place and the entry are needed because the
-  client may pass the promise on, and the event could point at the entry. The profile is syncs, writes and copies, with no one
-  part above a tenth.
-- **Tables and timers** cost up to four times as much a row once they no longer fit the overlay, because every `get`, `put` and
-  `remove` then reads RocksDB. A change must read the old row to release its references.
 - **Creating a vat** is six turns of hosts and about 0.3 ms of processor time over three replicas. The profile is flat, and with
   cold nodes two fifths of it is the JIT compilers.
