@@ -49,6 +49,11 @@ to hear from the successor made it 25 ms.
 already closed. The close was heard first, and then the dead connection was adopted as the way to that node, for ever. The first
 test with a partition longer than five seconds found it.
 
+**That questions are free.** They are for one sender. But a popular node that falls behind has 599, and each asked it ten times a second:
+6,000 more packets a second, and as many answers, for a node whose trouble is packets. A node that has not answered is now asked
+every 500 ms. In a stall of three seconds, each sender's questions fell from 22 to at most 8 (`FunnelsTest`). This was found by reading,
+and whether it was part of [the failure on 600 machines](funnels.md) is not known.
+
 ## Not built
 
 A replica that does not lead could forward a packet, not drop it and send a hint. That saves one round trip, once for each sender

@@ -64,6 +64,27 @@ wait in [packed lists](throughput.md). Neither moved p99 by more than its noise.
 Keeping one commit under way at a time, on every kernel, cut commits to 0.36 a call and gave 474 and 512. It adds about 4 ms to every
 chain, so only [popular kernels](funnels.md) do it.
 
+## Collectors a third time, at the peak itself
+
+At four times the peak, waiting for a core hides the pauses. At the peak it does not: a chain passes eleven leaders that are each paused 0.2% of the time,
+which is more than one chain in a hundred. These are p99s on nine two-core machines, at `ccd6fdf`, with fresh nodes for each run and the collectors in turn. The near
+chains ran beside the far ones.
+
+| | Far | Near | Far, at twice the peak |
+|---|---|---|---|
+| G1, the default | 490, 498, 488 | 132, 132, 129 | 506, 515, 516 |
+| G1, a fixed heap of 1 GiB, touched at the start | 492 | 128 | 502 |
+| ZGC, the same heap | 487, 485, 477 | 119, 122, 122 | 488, 496, 504 |
+
+So pauses are about 10 ms of the tail after all. ZGC needs a heap that is fixed and touched, which an idle node's 150 MiB forbids as a default. The page on
+[three regions](../docs/three-regions.md) sets it, beside the heap's size.
+
+## The benchmark disturbed itself
+
+To count calls, each generator reads all of its desks at the start and at the end of the measurement: 10,000 calls at once among 600 nodes, through the kernel that
+its timed chains also use. The first also asks every node for its costs. Half a second of that is more than 1% of a 20 s run. The readings now come
+a few seconds before the first timed chain, and after the last has ended. The rows for 30, 102 and 600 machines were measured before this change.
+
 ## Every replica checkpointed in the same second
 
 On 102 machines at three times the peak, p99 was 750 ms. A log of slow events showed 164 of the 306 replicas ending a checkpoint within

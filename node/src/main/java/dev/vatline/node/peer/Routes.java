@@ -43,6 +43,9 @@ public final class Routes {
         int reassurances;
         boolean mayHaveLostPackets;
 
+        /** When each node was asked that has not answered since. */
+        final Map<Integer, Long> askedMillis = new HashMap<>();
+
         Route(int group, int node) {
             this.group = group;
             this.node = node;
@@ -103,6 +106,7 @@ public final class Routes {
             return;
         }
         Route route = route(leader.group());
+        route.askedMillis.remove(teller);
         boolean isFirstHand = teller == leader.node();
         boolean isDoubted = route.isWaiting && silentMillis(route) >= ASK_ALL_AFTER_MILLIS;
         if (isFirstHand && teller == route.node) {
@@ -129,6 +133,7 @@ public final class Routes {
     /** The connection to a node has closed. */
     public void lost(int node) {
         for (Route route : waiting) {
+            route.askedMillis.remove(node);
             if (route.isWaiting && route.node == node) {
                 suspect(route);
             }
@@ -150,6 +155,7 @@ public final class Routes {
     private void startWaiting(Route route) {
         route.isWaiting = true;
         route.reassurances = 0;
+        route.askedMillis.clear();
         restartClock(route);
         waiting.add(route);
         scheduleSweep();
@@ -217,8 +223,15 @@ public final class Routes {
             boolean isUrgent = silentMillis < HURRY_MILLIS && route.group != Charter.KEEPERS;
             route.askAtMillis = loop.steadyMillis() + (isUrgent ? 0 : SLOW_ASK_MILLIS);
         }
-        for (int node : asked) {
-            channels.send(node, Lane.LINKS, new PeerMessage.WhoLeads(route.group), true);
+        asked.forEach(node -> ask(route, node));
+    }
+
+    /** A node that has not answered the last question is gone or overloaded, and hundreds of others are asking too. */
+    private void ask(Route route, int node) {
+        Long askedMillis = route.askedMillis.get(node);
+        if ((askedMillis == null || loop.steadyMillis() - askedMillis >= SLOW_ASK_MILLIS)
+                && channels.send(node, Lane.LINKS, new PeerMessage.WhoLeads(route.group), true)) {
+            route.askedMillis.put(node, loop.steadyMillis());
         }
     }
 }

@@ -6,15 +6,18 @@ import dev.vatline.client.Client;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.peer.Crowding;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,25 @@ class FunnelsTest {
 
         assertThat(watch(Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(2));
         assertThat(watch(Duration.ofSeconds(1))).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void aCrowdedNodeThatStallsIsNotBuriedInQuestions() {
+        byte[] question = new PeerMessage.WhoLeads(0).encode();
+        Map<String, Integer> asked = new TreeMap<>();
+        world.network().tap((from, to, packet) -> {
+            if (to.name().equals(HOT) && Arrays.equals(packet, question)) {
+                asked.merge(from.name(), 1, Integer::sum);
+            }
+        });
+        var region =
+                IntStream.range(0, 6).mapToObj(i -> world.node("east-" + i)).toList();
+        region.forEach(SimulatedNode::pause);
+        world.run(Duration.ofSeconds(3));
+        region.forEach(SimulatedNode::resume);
+        world.run(Duration.ofSeconds(1));
+
+        assertThat(asked.values()).hasSizeGreaterThanOrEqualTo(12).allMatch(times -> times <= 8);
     }
 
     /** The last kernel of each other node. */
