@@ -14,7 +14,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Cycles](cycles.md) | Finding promises and calls that wait for themselves, in bounded space |
 | [Overload](overload.md) | Slowing and cutting a source without dropping what was saved |
 | [Fitting the heap](heap.md) | Limits that follow from the heap, and what happens to a turn that fills it |
-| [Fairness and goodput](fairness.md) | Why goodput fell to a tenth, what delayed bystanders, and reading ahead |
+| [Fairness](fairness.md) | What delayed bystanders, and reading ahead |
+| [Goodput](goodput.md) | Why it fell to a tenth and then stayed at half, and how the excess is kept at its source |
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 
 ## The log

@@ -1,27 +1,7 @@
-# Fairness and goodput
+# Fairness
 
-Other vats' p99 should stay within 50 ms of its usual value beside a flood, and goodput above 80% at twice the capacity. Both had been
-argued and simulated. On real nodes neither held. The figures here are from a busy machine, and show only the size of each effect.
-
-## Goodput fell to a tenth
-
-`bench overload surge` offered 600,000 calls a second to nodes that could answer 300,000. They answered 16% of that capacity in the first five seconds, and 6% in the
-last. No connection was near its soft limit. A call under way has rows in several tables, each table caches 32,768, and once the queues were longer than that, every call was
-written to disk and read back.
-
-| Option | Against it |
-|---|---|
-| A lower soft limit | It counts calls behind a slow promise too, and it is for each connection, so a thousand vats defeat it. |
-| A flag on the link when the receiver is behind | It slows vats that call idle vats in the same kernel. |
-| Faster reads from disk | Worth doing, but a cold call stays several times dearer than a hot one. |
-| A flag on the credit, when the vat that got the call is behind | Chosen. It is for one connection, and calls that are held never raise it. |
-
-That covers a receiver that is behind. A sender can be too: its answers queue behind requests for more work in its own inbox. So a vat with
-unread answers also runs up a debt. A paced object's continuations used to wait with its calls, which here would hold up the very work that
-ends the overload. They now wait only once one of them has sent.
-
-Clients were first held in their sockets for this too, and got 41% of the capacity: a client's acknowledgments waited behind its own requests, so
-its results stopped. Now only its receipts wait, and they come a few hundred at a time, or it would send 36,000 more calls at once.
+Other vats' p99 should stay within 50 ms of its usual value beside a flood. That had been
+argued and simulated. On real nodes it did not hold. The figures here are from a busy machine, and show only the size of each effect.
 
 ## Bystanders
 

@@ -28,5 +28,20 @@ the error is the turn, which changes nothing until it has ended. So the JVM no l
 | That, for a class-path turn that fills the heap gradually | Fine with one loop. With four, another thread got the error first, and the node died. |
 | A thread that watches, and throws into a turn that has filled a third of the heap | It throws only in the program's own code, which could get an error from any allocation anyway. Waking it by a weak reference after each collection was sometimes too late, so it polls. |
 
-The last is a race, and on a 64 MiB heap, which fills in 30 ms, it was lost. A note on disk that names the running turn would be certain, but each
-replica would die once to write it.
+The last is a race. A turn fills 5 GB a second, and an idle watcher looked every 50 ms. `bench overload hog poison` killed a node at once with 64 or 128 MiB,
+in some runs with 512 MiB, and under ZGC. A deployed program counts its own memory: 48 such turns, eight at a time on 64 MiB, killed none.
+
+| Step | Result |
+|---|---|
+| The [watchdog](isolation.md#the-watchdog) does the looking. A turn wakes it, and it looks every 2 ms for each 64 MiB | Not enough alone: a small heap is full before a third has outlived a collection. |
+| Stop sooner when little is free | It held on four cores. But the heap may be full of garbage, and the turn innocent. |
+| So throw an `OutOfMemoryError`, and let the turn have its second try | Two races for one turn. With 64 MiB on two cores, 11 runs of 20 died. |
+| Hold the thread still, collect, and judge again | Kept. 3 runs of 16 failed there, and later 4 of 6. |
+| Under ZGC, count the young pool | Its garbage hid the growth, and 5 runs of 12 died with 512 MiB on two cores. |
+| There, suspect any turn that has allocated that much, until a collection clears it | 1 run of 12, or one turn in 230. |
+
+Looking more often showed an old fault. A thread that had not run since it was stopped got a second error, which struck outside the turn and ended the node. It is now
+spared until it has run again, and 398 turns with 512 MiB on two cores then killed none. A stopped class-path turn also left its loop interrupted.
+
+A note on disk that names the running turn would be certain, but each replica would die once to write it. The JVM's allocation sampler runs on the turn's own thread, but
+cannot throw into it.
