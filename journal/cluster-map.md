@@ -30,7 +30,38 @@ over a few seconds, and the nodes that are last look long dead beside the first.
 Files are deleted only when the leading keeper has just confirmed that the node's map is the latest. A node whose saved map is
 damaged falls back on the first version, which may lack replicas that it really holds.
 
+## Ending a move
+
+When a move ends, the nodes that were leaving delete their copies. A review doubted the leader's word for it. With one replica, each doubt
+became a failing test in `KeeperTest` or `MovesTest`.
+
+| What went wrong | Rule now |
+|---|---|
+| A late report ended a later move that looked the same. | A report names its map version, and counts only under that version. Leaders repeat it every second. |
+| A node came back with an old disk while its old kernel was moving back to it. Its copy had it as the only voter, so it reported the move done. The real copy was deleted. | A lone voter's gate waits for the leaving members too. It returns to the gate when a newer map names members that it did not ask. |
+| A node came back with an old disk just after it had handed a kernel over. It began the move again, and overwrote its heir. | The same, and a leader with no other member hears nothing but the gate's questions. That holds even if an old keeper confirms the old map. |
+| The old copy had been restarted alone, so its terms were higher and its log looked the best. | Logs are told apart by their members. Only a lone voter can give another a vote, so a later such change proves its log old. It is treated as damaged, and sets nobody's floor. |
+| A node that was caught with lost history went on refusing the kernel after it had been given the real one. | The refusal ends when it follows another leader. |
+
+| Option | Why not |
+|---|---|
+| The leader commits the move's version before it reports | An old copy that is the only voter can commit anything. |
+| The map records when each holder joined, and a newcomer starts empty | A node whose saved map is behind its log would delete the real copy. Nothing is given up without a peer's evidence. |
+| Every move starts at the gate | The kernel would stop whenever its destination had died. A node whose map the keepers have confirmed moves its kernel away without it. |
+
+The price: with one replica, a node that restarts during a move waits for the move's other nodes, and needs an override if one is gone for good.
+
+Founders that are all wiped, and hear only each other, still found their group again. With three replicas that takes three lost disks, since the gate needs
+every founder and any newer map spreads with the first hello. With one it takes the lost disk of a cluster's only founder, which cannot be told from a
+first start. Both are outside the guarantees, and the manual says so.
+
+Two things were read and not tested. A leader with an older map steers toward that map until it hears the new one. With three replicas that could cost a
+copy, as a lost disk does. And an old disk whose map an equally old keeper confirms could feed the newcomer of a move that has changed its destination.
+
 ## Wrong guesses
+
+**That one crash could lose a kernel on its way back to its founder.** The start of the log has the founder as the only voter, and a test seemed to show it
+leading from there. The move had simply finished. A replica that starts empty is impaired until it has caught up, and that keeps its gate shut.
 
 **That swapping a leader with one of its followers always evens the load.** A test of random changes found a region that stayed at two
 kernels on one node and none on another, with no kernel in common. The planner now copies a kernel across when no swap helps.

@@ -60,7 +60,7 @@ replicas, take as long as before.
 Waiting for the keepers at every start would also cover an old disk, but nodes could then not restart while the keepers are down. Groups of
 three do not wait either: their founders hold each other back, and a first start would take two elections in a row.
 
-These remain, and each takes a lost disk where there is one replica, or three lost disks: an old disk with a kernel that has since moved;
+These remain, and each takes a lost disk where there is one replica, or three lost disks: an old disk that runs a kernel that has since moved ([but cannot displace it](cluster-map.md#ending-a-move));
 the wiped founder of a cluster that began as one node; and founders that are all wiped, and hear only from each other.
 
 ## One way to recover

@@ -117,6 +117,10 @@ final class Member {
     }
 
     void receive(int member, Message message) {
+        // A leader with no other member has no successor. It or the sender is an old copy, and the gate tells which.
+        if (term != null && log.members().all().size() == 1 && !(message instanceof Ask)) {
+            return;
+        }
         switch (message) {
             case Append append -> following.receive(member, append);
             case Appended appended when term != null -> term.receive(member, appended);

@@ -14,6 +14,7 @@ import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Packets;
+import dev.vatline.log.raft.Solitude;
 import dev.vatline.log.raft.Timing;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;
@@ -45,7 +46,8 @@ final class OpenReplica implements Replica {
     private final Loop loop;
     private final Storage storage;
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
-    private final Floor floor = new Floor();
+    private final Solitude solitude;
+    private Floor floor = new Floor();
     private Scope scope;
     private Phase phase = new Busy(Role.OPENING, "");
 
@@ -59,6 +61,7 @@ final class OpenReplica implements Replica {
         this.context = context;
         this.loop = loop;
         this.storage = storage;
+        this.solitude = new Solitude(context.self());
         this.scope = new Scope(loop, this::failed);
         recover(() -> {});
     }
@@ -70,7 +73,9 @@ final class OpenReplica implements Replica {
             scope.run(() -> member.receive(sender, message));
         } else if (phase instanceof Waiting waiting) {
             waiting.gate().receive(sender, message);
-            if (message instanceof Answer && waiting.gate().isOpen()) {
+            if (waiting.gate().isSuperseded()) {
+                startOver();
+            } else if (message instanceof Answer && waiting.gate().isOpen()) {
                 pass(waiting);
             }
         }
@@ -131,6 +136,7 @@ final class OpenReplica implements Replica {
         if (isNews && phase instanceof Waiting) {
             scope.run(this::tick);
         }
+        returnToGateIfChallenged();
     }
 
     @Override
@@ -231,6 +237,7 @@ final class OpenReplica implements Replica {
 
     private void pass(Waiting waiting) {
         floor.raiseTo(waiting.gate());
+        solitude.passed(waiting.gate());
         join(
                 waiting.recovery(),
                 waiting.gate().pledge(waiting.recovery().files().pledge()));
@@ -249,7 +256,22 @@ final class OpenReplica implements Replica {
                 stashed = null;
             }
             scheduleTick();
+            returnToGateIfChallenged();
         });
+    }
+
+    private void returnToGateIfChallenged() {
+        if (phase instanceof Serving && solitude.isChallengedBy(context.wishes())) {
+            restart(new Busy(Role.OPENING, ""), 0, () -> {});
+            memory = null;
+        }
+    }
+
+    /** As with any damage, the files stay until the gate has shown that another member has the group. */
+    private void startOver() {
+        checkpointDamage = "it is an old copy of a group that has moved since";
+        floor = new Floor();
+        restart(new Busy(Role.OPENING, ""), 0, () -> {});
     }
 
     private void install(long generation, Mark mark) {

@@ -135,12 +135,14 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     /** Tells the keepers when a move is complete, for as long as the map still shows it under way. */
     void tick() {
         capture.tick();
-        Seat seat = node.self.charter().seat(group);
+        Charter charter = node.self.charter();
+        Seat seat = charter.seat(group);
         if (seat == null || seat.leaving().isEmpty() || leadership == null) {
             return;
         }
         if (Set.copyOf(replica.status().voters()).equals(Set.copyOf(seat.replicas()))) {
-            Runnable report = () -> node.shards.getFirst().loop.execute(() -> node.steward.settled(seat));
+            Runnable report =
+                    () -> node.shards.getFirst().loop.execute(() -> node.steward.settled(seat, charter.version()));
             if (driver == null) {
                 report.run();
             } else {
@@ -244,6 +246,9 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
 
     @Override
     public void leaderChanged(int leader, int newTerm) {
+        if (leader != self && leader != Replica.NOBODY) {
+            node.steward.forgetLostHistory(group);
+        }
         placeWaitingClients();
     }
 

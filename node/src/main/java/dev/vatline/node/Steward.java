@@ -114,9 +114,9 @@ final class Steward implements Keeper.Outlet {
             }
             case PeerMessage.CharterCopy(byte[] charter) -> offered(charter);
             case PeerMessage.CheckIn _ -> count(sender, keeper);
-            case PeerMessage.Settled(Seat seat) -> {
+            case PeerMessage.Settled(Seat seat, long version) -> {
                 if (keeper != null) {
-                    keeper.settled(seat);
+                    keeper.settled(seat, version);
                 }
                 count(sender, keeper);
             }
@@ -177,8 +177,8 @@ final class Steward implements Keeper.Outlet {
         return confirmedMillis > loop.steadyMillis() - CONFIRMED_FOR_MILLIS;
     }
 
-    void settled(Seat seat) {
-        shard.routes.send(Charter.KEEPERS, new PeerMessage.Settled(seat), true);
+    void settled(Seat seat, long version) {
+        shard.routes.send(Charter.KEEPERS, new PeerMessage.Settled(seat, version), true);
     }
 
     /** Why a group must not be served here, or empty. */
@@ -192,6 +192,13 @@ final class Steward implements Keeper.Outlet {
         loop.execute(() -> loop.offload(
                 () -> storage.save(LOST_HISTORY_FILE + group, reason.getBytes(StandardCharsets.UTF_8)),
                 failure -> warnIfFailed("save a refusal", failure)));
+    }
+
+    /** The copy that was refused is being replaced by another node's. */
+    void forgetLostHistory(int group) {
+        if (!lostHistory(group).isEmpty()) {
+            recordLostHistory(group, "");
+        }
     }
 
     @Override

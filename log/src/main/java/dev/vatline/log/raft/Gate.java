@@ -56,7 +56,7 @@ public final class Gate {
 
     public void receive(int member, Message message) {
         if (message instanceof Answer answer) {
-            if (answer.nonce() == own.nonce()) {
+            if (answer.nonce() == own.nonce() && !isPretender(answer)) {
                 answers.put(member, answer);
             }
             return;
@@ -84,6 +84,11 @@ public final class Gate {
                 : required().stream()
                         .filter(member -> !answers.containsKey(member))
                         .toList();
+    }
+
+    /** Whether this is an old copy from when the replica was alone. What it has committed since is not the group's. */
+    public boolean isSuperseded() {
+        return isLone() && answers.values().stream().anyMatch(own::isSupersededBy);
     }
 
     public boolean hasAnswers() {
@@ -141,11 +146,28 @@ public final class Gate {
             required.addAll(wanted);
         }
         // A group that moves back to its founders finds their folders empty, and must not be founded a second time.
-        if (findsNoEntries()) {
+        // Nor must one that finds itself alone in an old log go on from there.
+        if (findsNoEntries() || best.members().voters().equals(List.of(self))) {
             required.addAll(leaving);
         }
         required.remove(self);
         return required;
+    }
+
+    /** Whether the replica's log has it as the only voter. */
+    boolean isLone() {
+        return own.members().voters().equals(List.of(self));
+    }
+
+    /** Whether the node had named these members when the gate last asked. */
+    boolean knowsOf(List<Integer> members) {
+        return members.stream()
+                .allMatch(member -> member == self || wanted.contains(member) || leaving.contains(member));
+    }
+
+    /** An old copy that has run on alone can look like the best log. It answers anew once it has given that up. */
+    private boolean isPretender(Answer answer) {
+        return answer.isSupersededBy(own) && (answer.isLeader() || own.last().isBehind(answer.last()));
     }
 
     private boolean findsNoEntries() {

@@ -66,6 +66,14 @@ public sealed interface Message {
             Members members,
             List<Integer> settledVoters)
             implements Message {
+        /** Whether this log has a member all alone, and another shows that the member went on to give others a vote. */
+        boolean isSupersededBy(Answer other) {
+            return last.term() > 0
+                    && members.all().size() == 1
+                    && other.members.index() > members.index()
+                    && !other.members.voters().equals(members.voters());
+        }
+
         Answer withNonce(long other) {
             return new Answer(other, term, last, committed, isLeader, isImpaired, isDamaged, members, settledVoters);
         }

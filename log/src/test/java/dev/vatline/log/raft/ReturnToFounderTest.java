@@ -34,4 +34,23 @@ class ReturnToFounderTest {
         assertThat(gate.isOpen()).isFalse();
         assertThat(gate.awaited()).containsExactly(1);
     }
+
+    @Test
+    void itsOldCopyCannotSetTheFloorOfTheMemberThatTookOver() {
+        Position real = new Position(20, 2);
+        Position ranAhead = new Position(30, 5);
+        Members moved = new Members(12, List.of(1), List.of());
+        Gate heir =
+                new Gate(1, new Message.Answer(1, 2, real, real, false, false, false, moved, List.of(1)), (_, _) -> {});
+        wishes.setMembers(List.of(0));
+        wishes.setLeaving(List.of(1));
+        heir.ask(wishes);
+
+        heir.receive(0, new Message.Answer(1, 5, ranAhead, ranAhead, false, false, false, founders, List.of(0)));
+        assertThat(heir.awaited()).containsExactly(0);
+        heir.receive(
+                0, new Message.Answer(1, 0, Position.ORIGIN, Position.ORIGIN, false, true, true, founders, List.of(0)));
+        assertThat(heir.isOpen()).isTrue();
+        assertThat(heir.floor()).isEqualTo(real);
+    }
 }

@@ -54,9 +54,12 @@ public final class Keeper {
         roll.heard(node, loop.steadyMillis());
     }
 
-    /** A group's leader says that its members are now those of {@code seat}, so the ones that were leaving may go. */
-    public void settled(Seat seat) {
-        if (seat.equals(latest.seat(seat.kernel())) && !settled.contains(seat)) {
+    /**
+     * A group's leader says that its members are now those of {@code seat}, so the ones that were leaving may go. Under an
+     * older version it may mean an earlier move that looked the same. The leader repeats it under the new one.
+     */
+    public void settled(Seat seat, long version) {
+        if (version == latest.version() && seat.equals(latest.seat(seat.kernel())) && !settled.contains(seat)) {
             settled.add(seat);
         }
     }

@@ -89,8 +89,8 @@ public sealed interface PeerMessage {
 
     record CharterCopy(byte[] charter) implements ForNode {}
 
-    /** Tells the leading keeper that a group's members are now this seat's replicas. */
-    record Settled(Seat seat) implements ForNode {}
+    /** Tells the leading keeper that a group's members are now the replicas of this seat, from this charter. */
+    record Settled(Seat seat, long charterVersion) implements ForNode {}
 
     /** An operator's request, passed on by the node that checked the token. */
     record Ask(long id, byte[] request) implements ForNode {}
@@ -129,7 +129,10 @@ public sealed interface PeerMessage {
             case CheckIn _ -> out.tag(7);
             case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
             case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
-            case Settled(Seat seat) -> seat.write(out.tag(10));
+            case Settled(Seat seat, long charterVersion) -> {
+                seat.write(out.tag(10));
+                out.number(charterVersion);
+            }
             case Counted(long charterVersion, long term) ->
                 out.tag(13).number(charterVersion).number(term);
             case Ask(long id, byte[] request) -> out.tag(11).number(id).bytes(request);
@@ -179,7 +182,7 @@ public sealed interface PeerMessage {
             case 7 -> new CheckIn();
             case 8 -> new Fetch(in.number());
             case 9 -> new CharterCopy(in.bytes());
-            case 10 -> new Settled(Seat.read(in));
+            case 10 -> new Settled(Seat.read(in), in.number());
             case 11 -> new Ask(in.number(), in.bytes());
             case 12 -> new Answer(in.number(), in.bytes());
             case 13 -> new Counted(in.number(), in.number());

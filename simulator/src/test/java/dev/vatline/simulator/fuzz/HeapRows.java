@@ -7,10 +7,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Rows with no log beneath them. */
-final class HeapRows implements Rows {
+public final class HeapRows implements Rows {
     private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
-    HeapRows(List<Row> first) {
+    public HeapRows(List<Row> first) {
         first.forEach(row -> put(row.key(), row.value()));
     }
 
