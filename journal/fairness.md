@@ -36,13 +36,31 @@ collection of over 3 ms, in all processes on one clock. The link hardly appeared
 
 The trace also showed that calls no longer counted toward a vat's bursts, only answers. That line had been lost in an earlier change, and no test had missed it.
 
+Old and new were run alternately on six cores, and the new code again after other work had changed pacing and the heap's regions. Each figure is one run's p99 over the usual, in ms.
+
+| | Old | New | Later |
+|---|---|---|---|
+| `hot` | 21, 27 | 26, 10 | 0, 17, 13 |
+| `burst` | 47, 53 | 23, 11 | 10, 10, 13 |
+| `bulk` | 31, 31 | 12, 16 | 3, 2, 14 |
+| `rows` | 24, 30 | 18, 18 | 14, 20, and one whose calm period was the slower |
+| `ring` | 43, 48 | 18, 26 | **93**, 27, 41, and traced: 26, 19, **63**, 26 |
+| `--held 1g` | 42, 117 | 27, 17 | 21, 24, 23 |
+| `crowd` | 410 | | 80, 103 |
+| `deaf` | 281 | | 127, 283 |
+| `large` | 8,244 | | 1,464, 1,621 |
+| `turns` | 1,234 | | 1,429, 1,384 |
+
+The floods pay for it. A held one fills and drains about a third slower, a round of `burst` takes 1.2 s and not 0.9, and one of `crowd` 14 s and not 8.
+
 | Tried | Against it |
 |---|---|
 | Portions of 512 KiB | A held flood filled at 154 to 178 MiB/s and not 115 to 122, but p99 was 25 to 39 ms over and not 21 to 24. |
 | Steps of 0.5 ms for everything | As good for `rows`, but a busy kernel would seal four times as often. Two runs of `bench calls` were too noisy to clear it. |
 | Looking only at a vat's last slice | A burst is followed by a light slice that pays its debt, so the next burst was a surprise again. |
 
-Most of the slow syncs that remain were not the nodes' doing: 11 of 50, and 5 of 37, overlapped a checkpoint, on a disk that other work shared.
+Slow syncs remain, on a disk that other work shared. Beside a held flood only 11 of 50, and 5 of 37, overlapped a checkpoint. In the traced run of `ring` that missed,
+both nodes had two syncs of 44 to 49 ms. The other miss was not traced.
 The tail of `crowd` and `deaf` comes when the benchmark's own clients all start or wake on the nodes' cores. `large` and `turns` wait for one or two messages of
 16 MiB in each direction, and only a second lane, with messages cut into pieces, would change that.
 
