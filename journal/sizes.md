@@ -126,6 +126,9 @@ row is new, so that a row with a short life leaves no deletion behind. That matt
 The first row's gets differ from the second's only by the machine. At the usual size, removing took 1,033, 970 and 617 ms before, and 218,
 205 and 215 after.
 
+Heavy work has since been given [one portion for each commit](fairness.md), which took removal from 354-374 ms to 413-516. In that later build, 200,000
+puts take 1.0 s, where they had come down to 0.6, perhaps for the same reason. Reading them takes 0.2 s or 0.9 s in one and the same build.
+
 **Random reads remain slow**, at about 6 µs against 0.8 in the overlay. RocksDB is 78% of a read: 28 for the data block, 19 for filters and
 15 for the index, nearly all of it waiting for memory. A tenth was ours. `ReadAhead` tries a short run now and then, and kept over a thousand
 of those that were never used, which every read searched. It keeps 32 now. RocksDB's options were tried on it alone:
