@@ -55,6 +55,11 @@ Founders that are all wiped, and hear only each other, still found their group a
 every founder and any newer map spreads with the first hello. With one it takes the lost disk of a cluster's only founder, which cannot be told from a
 first start. Both are outside the guarantees, and the manual says so.
 
+Random moves under load also found one that stalled, in 1 of 200 seeds. A learner is a spare follower, and those were sent one packet every 50 ms unless much had
+gathered, so a steady stream of middling entries could keep it behind for ever. Now a full packet is followed by the next at the ordinary pace. That seed was not kept, so
+`FailoverTest` pins the lag, which fell from 127 entries to 60. Sending all that had gathered in one burst was tried first. Under loss and reordering a follower then
+never caught up in one of `MembersTest`'s cases, so that case may be near a limit of the design.
+
 Two things were read and not tested. A leader with an older map steers toward that map until it hears the new one. With three replicas that could cost a
 copy, as a lost disk does. And an old disk whose map an equally old keeper confirms could feed the newcomer of a move that has changed its destination.
 

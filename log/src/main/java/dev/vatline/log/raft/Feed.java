@@ -68,6 +68,7 @@ public final class Feed {
     private boolean isGathering;
     private boolean isUrgent = true;
     private boolean wasQuiet;
+    private boolean wasCutShort;
     private boolean canLead;
     private boolean isClosed;
 
@@ -231,7 +232,7 @@ public final class Feed {
 
     /** How much longer the unsent entries should wait for company. */
     private long gatherNanos() {
-        boolean isSpare = !isUrgent && !(wasQuiet && isQuietTick()) && !source.writer.isStalled();
+        boolean isSpare = !isUrgent && !wasCutShort && !(wasQuiet && isQuietTick()) && !source.writer.isStalled();
         long pauseNanos = isSpare ? SPARE_NANOS : flights.size() >= EAGER_PACKETS ? GATHER_NANOS : 0;
         boolean isMuch = log.lastIndex() - sentIndex >= GATHERED_ENTRIES
                 || log.entry(sentIndex + 1).length() >= partBytes() / 8;
@@ -263,6 +264,7 @@ public final class Feed {
         }
         send(entries);
         sentIndex += entries.size();
+        wasCutShort = sentIndex < log.lastIndex();
         flights.add(new Flight(sentIndex, bytes));
         flyingBytes += bytes;
     }

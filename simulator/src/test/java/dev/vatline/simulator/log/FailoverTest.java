@@ -139,6 +139,22 @@ final class FailoverTest {
     }
 
     @Test
+    void aSpareFollowerIsSentAllThatHasGatheredEvenIfThatTakesSeveralPackets() {
+        Group group = Group.started(1, 3, new LogTuning(16 << 20, 40 << 20, 16 << 20, 128 << 20, 2 << 10));
+        long worstLag = 0;
+        for (int millis = 0; millis < 1_000; millis++) {
+            group.leader().write();
+            group.run(1);
+            for (Machine follower : group.followers()) {
+                worstLag = Math.max(
+                        worstLag,
+                        group.leader().status().lastIndex() - follower.status().lastIndex());
+            }
+        }
+        assertThat(worstLag).as("entries, at a little over one a millisecond").isLessThan(75);
+    }
+
+    @Test
     void aQuietLogLosesNoTimeToASlowFollower() {
         for (int follower = 1; follower <= 2; follower++) {
             Group group = Group.started(follower, 3, LogTuning.DEFAULT);
