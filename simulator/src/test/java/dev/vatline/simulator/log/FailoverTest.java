@@ -156,11 +156,11 @@ final class FailoverTest {
 
     @Test
     void aQuietLogLosesNoTimeToASlowFollower() {
-        for (int follower = 1; follower <= 2; follower++) {
-            Group group = Group.started(follower, 3, LogTuning.DEFAULT);
+        for (int follower = 0; follower < 2; follower++) {
+            Group group = Group.started(1, 3, LogTuning.DEFAULT);
             group.run(1_000);
             group.commit(1);
-            group.machine(follower).destroy();
+            group.followers().get(follower).destroy();
             assertThat(group.commit(1)).isLessThanOrEqualTo(5);
         }
     }
