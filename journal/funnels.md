@@ -43,7 +43,8 @@ was kept: a kernel whose last batch went to eight kernels or more lets that batc
 of 30 s ended with most chains done four seconds after the heal, and the last after ten.
 
 That rule first applied from four packets a batch. Nine nodes on a host with slow commits then had a median of 499 to 505 ms at peak, against
-the baseline's 480 to 498, so it was raised to eight. That cause is a guess, and eight has not been measured on separate machines.
+the baseline's 480 to 498, so it was raised to eight. That guess was not borne out. Switched within one run on nine nodes, four gave medians of 467, 471 and
+464 ms and eight 467, 472 and 463, while the baseline had 473, 463 and 462. Eight stays.
 
 ## Wrong guesses
 

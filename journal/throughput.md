@@ -87,6 +87,14 @@ In three alternating rounds one replica made 253,000 to 303,000 calls a second, 
 259,000 to 293,000. So it is level with that, and has not passed it. Sixteen cores give 2.6 times what four do. Four separate
 benchmarks of four cores each gave 2.5 and 3.2 times, so most of that limit is the machine's.
 
+Six later rounds on two machines gave 1.09, 1.12, 1.27, 1.26, 1.33 and 0.96 times Pekko with no disk. The code gained only 1 to 3%, so that
+mostly shows how the ratio varies. Switched within one run, halving or doubling the wait between batches, dropping either part of it, steps of 2,048 turns
+and syncing on the loop all stayed within 10%, in both directions. Steps of 192 turns lost up to 12%.
+
+Three replicas vary with the machine: one build made 114,000 to 150,000 calls a second on one, and 164,000 to 211,000 on another. The slow
+runs kept all four cores busy, at 25 to 34 µs a call against 18 to 20, and Pekko's calls cost more there too. Warming for 45 s adds 7 to 10%, and syncs
+of 5 ms take away a quarter.
+
 The profile is flat. The runtime's two turns are a fifth of a call, and the kernel's handling of them another fifth. Sealing is a sixth,
 the log's thread a tenth, and the compiler 5 to 15% until about 30 s have passed. Two ideas were not built: keeping a continuation in
 its promise's row, which saves two of a call's six writes but changes every tool that reads those rows, and keeping objects in memory
