@@ -66,9 +66,16 @@ the kernel nothing, and for unread answers while calls wait for paced objects. T
 ## The benchmark flattered
 
 The capacity was taken after 10 s, when the compiler still had a fifth of a core in each node. One run found 104,000 before the surge and 173,000 after, and so a
-goodput of 117%. It now warms up for 30 s. The generator still wakes for each volley, which takes a 30th of the four cores in the surge only.
+goodput of 117%. It now warms up for 30 s. With these changes the old form gives 110% from vats and 140% from clients. The generator still wakes for each volley, which takes a 30th of the four cores in the surge only.
 
 ## What is left
 
-The first five seconds are the worst, as the compiler meets the paths that only overload takes. From vats, the waiting requests still overflow the
-tail, for a seventh of the loop's time.
+| Source | Before | With these changes | At a later commit | There, on eight cores |
+|---|---|---|---|---|
+| Clients | 53% | 100, 92, 88% | 89% | 112% |
+| Vats | 47, 59% | 88, 83, 80, 86% | **75, 77**, 82% | **74%** |
+
+From vats the aim is not met reliably, and the share is lowest where the capacity is highest. Whether the later commit or the machine made the difference is not known: side by
+side, the two gave 86 and 82%. The limit is the loop of the kernel that has both the session and half of the sources. Its tails still overflow, for 7 to 15% of its time, and
+its collections cost twice as much or more. Letting a quarter as many calls wait for paced objects changed nothing, and pacing at 512 unread answers made the
+overflow worse. A larger tail was not tried. The first five seconds are often the worst, as the compiler meets the paths that only overload takes.

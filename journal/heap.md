@@ -43,5 +43,7 @@ in some runs with 512 MiB, and under ZGC. A deployed program counts its own memo
 Looking more often showed an old fault. A thread that had not run since it was stopped got a second error, which struck outside the turn and ended the node. It is now
 spared until it has run again, and 398 turns with 512 MiB on two cores then killed none. A stopped class-path turn also left its loop interrupted.
 
+Before that, three runs hung and one JVM crashed. None was caught in the act, so their cause is not known.
+
 A note on disk that names the running turn would be certain, but each replica would die once to write it. The JVM's allocation sampler runs on the turn's own thread, but
 cannot throw into it.
