@@ -39,7 +39,7 @@ final class Damage {
     static void inflict(Path dataFolder, Target target, RandomGenerator random) {
         try {
             List<Path> all = Folders.walk(dataFolder).stream()
-                    .filter(path -> Files.isRegularFile(path) && liveBytes(path) > 0)
+                    .filter(path -> Files.isRegularFile(path) && liveBytes(path, target) > 0)
                     .toList();
             List<Path> wanted = all.stream()
                     .filter(path -> dataFolder.relativize(path).toString().contains(target.inPath))
@@ -47,7 +47,7 @@ final class Damage {
             List<Path> files = wanted.isEmpty() ? all : wanted;
             Path file = files.get(random.nextInt(files.size()));
             byte[] bytes = Files.readAllBytes(file);
-            int offset = random.nextInt(usedBytes(bytes, liveBytes(file)));
+            int offset = random.nextInt(usedBytes(bytes, liveBytes(file, target)));
             int blockEnd = Math.min(bytes.length, offset + BLOCK_BYTES);
             String how = switch (random.nextInt(4)) {
                 case 0 -> {
@@ -76,10 +76,13 @@ final class Damage {
         }
     }
 
-    /** A log's files are kept and used again, and damage to what they once held would test nothing. */
-    private static int liveBytes(Path file) {
+    /**
+     * A log's files are kept and used again, so only its newest frames are sure to be read. An older segment may be read
+     * too, and damage to any file reaches those.
+     */
+    private static int liveBytes(Path file, Target target) {
         Matcher log = LOG_FILE.matcher(file.toString());
-        if (!log.find()) {
+        if (target != Target.LOG || !log.find()) {
             return (int) file.toFile().length();
         }
         return LogFiles.liveTail(RealDisk.at(file.resolveSibling("")), Integer.parseInt(log.group(1)))

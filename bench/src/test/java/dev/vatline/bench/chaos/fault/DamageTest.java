@@ -27,10 +27,25 @@ class DamageTest {
         for (int seed = 0; seed < 50; seed++) {
             Files.write(spare, reused);
             Files.write(newest, reused);
-            Damage.inflict(data, seed % 2 == 0 ? Damage.Target.LOG : Damage.Target.ANY, new SplittableRandom(seed));
+            Damage.inflict(data, Damage.Target.LOG, new SplittableRandom(seed));
 
             assertThat(spare).hasBinaryContent(reused);
             assertThat(Arrays.mismatch(Files.readAllBytes(newest), reused)).isBetween(0, live.length - 1);
         }
+    }
+
+    @Test
+    void damageToAnyFileReachesAnOlderSegment(@TempDir Path data) throws IOException {
+        Path replica = Files.createDirectory(data.resolve("replica-4"));
+        LogFiles.begin(RealDisk.at(replica), 4, 1, Position.ORIGIN, 77);
+        Path older = replica.resolve("log-1-1");
+        byte[] whole = Files.readAllBytes(older);
+
+        for (int seed = 0; seed < 20; seed++) {
+            Files.write(replica.resolve("log-1-2"), whole);
+            Damage.inflict(data, Damage.Target.ANY, new SplittableRandom(seed));
+        }
+
+        assertThat(Files.readAllBytes(older)).isNotEqualTo(whole);
     }
 }
