@@ -113,6 +113,31 @@ limit or add a fault. These two needed thought.
 | The test of a settled promise's lingering also holds back a watch, and runs with an awaited call too | The old form passed with the wait taken out, and the new one fails | Stricter |
 | About one random run in four has turns that take time, and simulated sockets wait for room before a client's large packet | No check changed. A respite that never ends now fails seed 1 | Stricter |
 
+## Changes that came with blobs, portions and windows
+
+These were read by someone who wrote none of them. No test was removed, and no fault test's limit, seed count or fault rate was lowered.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| Chaos's `corrupt` aimed only at a log's newest segment | Every segment after the checkpoint is read at an opening, so no real disk got damage in the middle of a log | **Narrowed, and restored.** Damage to a log aims at the newest, and damage to any file reaches them all |
+| The surge warms up for as long as it lasts | The capacity comes out higher, so more is offered and the share is lower | Stricter. Older shares were too high |
+| The chain benchmark reads its desks and nodes outside the timed chains | The load runs on through both readings, and every timed chain still counts. Rates and costs now include the last fifth of the warm-up | Fair. But a tail from before the change includes those readings, so the difference is no gain of the product's |
+| The injected delay's timer is set 50 µs early | Bytes leave only when the clock says that they are due. Only the timer's lateness shrinks | Fair. Each hop measures a little shorter, which is no gain of the product's either |
+| The oracle's time check skips copies that are too old | It adds one more condition to an excuse for lateness, so it can only excuse less | As strict |
+| The lingering promise, and turns that take time (above) | Every old assertion is still there. Timed runs get no slow turns | Stricter |
+| A quarter of random runs store tiny arrays as blobs, and a simulated jar takes 30 ms to load | No check changed | Stricter |
+| `aValueThatIsTooLarge…` pads its message to 20,000 bytes | The padding is far below the limit, so the results still cause the failure. It also demands that nothing stays charged | Stricter |
+| `TailsTest` reads each row before it goes | The same bounds | Stricter |
+| `ReproducibilityTest`'s second JVM has only the quick compiler | It compares all of the output, and still the exit code | As strict |
+| `FullHeapTest` expects another wording | The product's message changed. It also runs under ZGC, and checks the interrupt | Stricter |
+| The quiet log's test loses each follower of one seed | The first form passed without the race | Stricter |
+| `SurgeTest` allows a client's calls a queue of 3,000, where the first guess was 1,500 | It has 2,299, and 13,088 without the window. The first form was never committed | Right: it still fails without the window |
+| `UpgradeTest`, `StoreTest`, `ExaminationTest`, `LinksTest` and `FormatsTest` follow new signatures and messages | The assertions are the same | As strict |
+
+Blobs also had a trial of their own on real nodes. Six clients sent values of up to 1 MiB into fields, tables, timers, held calls, tail calls and shared
+promises, and compared every answer with a model. With three replicas, 37,644 answers were right across five kills, three pauses and four wiped disks. With one, 18,026 were
+right across 14 kills and two pauses, and 9,756 while three of five nodes were drained amid nine kills. Once the vats had ended, no blob was left. Nor was one after a backup with 300 held values had been restored and drained.
+
 ## Two tests that were missing
 
 **A long path made in one turn.** One turn makes 4,098 promises and resolves each to the next. A bystander must get turns
