@@ -49,6 +49,9 @@ final class Costs {
                 nodes.add(new Readings(first, last));
             }
         }
+        if (nodes.isEmpty()) {
+            return List.of();
+        }
         DoubleSummaryStatistics cpuNanos =
                 perSecond(nodes, node -> node.vitals().usage().cpuNanos());
         long residentBytes = nodes.stream()
