@@ -49,11 +49,14 @@ public final class SurgeBench {
     }
 
     public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
+        // A heap that grew only in the surge would make the capacity before it look a third smaller than it is.
+        List<String> options = new ArrayList<>(List.of("-Xms" + settings.heapMebibytes + "m"));
+        options.addAll(javaOptions);
         ClusterPlan plan = ClusterPlan.of(3)
                 .regions(List.of("eu"))
                 .replicas(settings.replicas)
                 .heapMebibytes(settings.heapMebibytes)
-                .javaOptions(javaOptions);
+                .javaOptions(options);
         progress.accept("starting " + plan.describe());
         var bench = new SurgeBench(settings, progress);
         List<Client> clients = new ArrayList<>();

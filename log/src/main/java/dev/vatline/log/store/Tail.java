@@ -23,7 +23,7 @@ final class Tail {
     /** Doubled often enough, this stays below the size that G1 calls humongous, and starts to mark the heap for. */
     private static final int FIRST_BYTES = 1000;
 
-    private static final int FULL_BYTES = 500 * FIRST_BYTES;
+    private static final int FULL_BYTES = 2000 * FIRST_BYTES;
 
     private static final long[] NO_BUCKETS = {};
 

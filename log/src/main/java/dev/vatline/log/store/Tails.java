@@ -11,7 +11,7 @@ final class Tails {
     private long heapBytes;
 
     Tails(long overlayBytes, Batch.Reader layer) {
-        this.tailBytes = overlayBytes / 8;
+        this.tailBytes = overlayBytes / 3;
         this.layer = layer;
     }
 
