@@ -146,3 +146,8 @@ itself still took about 15 s on a busy machine, since each place probes the rest
 
 **A single replica that goes back in time.** The client used to send on, and ended with "request 4 came after 2", which names no
 cause. It now compares what the kernel has with what it was told had been saved, and says that history was lost.
+
+## Since that review
+
+`TailsTest` gives its tails an overlay of 6 MiB, not 16, because a tail's share rose from an eighth to a third. The bound of 2 MiB and every assertion are the same. Only
+the change's author has checked this.

@@ -78,4 +78,12 @@ goodput of 117%. It now warms up for 30 s. With these changes the old form gives
 From vats the aim is not met reliably, and the share is lowest where the capacity is highest. Whether the later commit or the machine made the difference is not known: side by
 side, the two gave 86 and 82%. The limit is the loop of the kernel that has both the session and half of the sources. Its tails still overflow, for 7 to 15% of its time, and
 its collections cost twice as much or more. Letting a quarter as many calls wait for paced objects changed nothing, and pacing at 512 unread answers made the
-overflow worse. A larger tail was not tried. The first five seconds are often the worst, as the compiler meets the paths that only overload takes.
+overflow worse. The first five seconds are often the worst, as the compiler meets the paths that only overload takes.
+
+## A larger tail, and the benchmark flattered again
+
+A tail may now take 2 MB and a third of the overlay, where it had 500 KB and an eighth. Side by side, goodput from vats went from 82, 81, 86, 85 and 95% to 91, 88, 103 and 92%.
+A fifth run, on disturbed cores, gave 128% of half the capacity. `bench calls`, `bench promises`, `hog hot` and `hog burst` were level, and `hog rows` went from 24 to 33 ms in one pair.
+
+But in most of those runs the capacity after the surge was 40% above the one before. The heap had grown meanwhile, and was collected less often. With a fixed heap, the same change
+took goodput from 73% to 80%, in one pair. The benchmark now fixes the heap. It gives 85, 79 and 85% from vats, so that aim is still not met in every run.

@@ -52,7 +52,7 @@ class TailsTest {
 
     @Test
     void rowsThatComeAndGoNeverReachTheLayerEvenIfTheyAreRead() {
-        Tails tails = new Tails(16 << 20, this::writeToLayer);
+        Tails tails = new Tails(6 << 20, this::writeToLayer);
         for (int i = 0; i < 100_000; i++) {
             tails.write(key(i), new byte[50], true);
             if (i >= 100) {
