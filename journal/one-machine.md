@@ -35,7 +35,8 @@ The machine was so short of CPU meanwhile that kernels changed leader 3,800 time
 within five seconds. No node ended. Once the vats were linked, light load took 10 cores.
 
 That run's final audit reads every vat four times through the client's one kernel. It had not finished when the run was stopped, 115 s later,
-so **there is no checked result for 30,000 vats on 600 processes**. The same audit of 30,006 vats on nine nodes passed. In both runs one node,
+so it has no checked result. A later run, at `03a7b0e` on a quicker machine, finished its audit in 61 s with every answer right, and had about 300 changes of leader, not 3,800. How
+much of that was the machine, and how much [fewer questions](finding-leaders.md), is not known. The same audit of 30,006 vats on nine nodes passed. In both runs one node,
 presumably the client's, reached 650 MiB. On nine nodes that was no leak: a full collection left 50 MiB, but the serial collector grows the heap to its limit first.
 
 ## Faults and load, with fewer vats
