@@ -70,8 +70,23 @@ final class Term {
                 && appended.term() == number()
                 && appended.matchedIndex() <= writer.log().lastIndex()) {
             feed.receive(appended);
-            consensus.acknowledged(member, number(), Math.min(appended.syncedIndex(), appended.matchedIndex()));
+            consensus.acknowledged(member, number(), Math.min(feed.syncedIndex(), majorityIndex()));
         }
+    }
+
+    /** What a true majority has. Among four voters MicroRaft would commit on two, so it is never told of more. */
+    private long majorityIndex() {
+        List<Integer> voters = writer.log().members().voters();
+        if (voters.size() < 4 || voters.size() % 2 == 1) {
+            return Long.MAX_VALUE;
+        }
+        return feeds.values().stream()
+                .filter(feed -> voters.contains(feed.member()))
+                .mapToLong(Feed::syncedIndex)
+                .sorted()
+                .skip(voters.size() / 2 - 1)
+                .findFirst()
+                .orElse(0);
     }
 
     void receive(int member, Mismatch mismatch) {

@@ -120,6 +120,16 @@ final class Group {
         throw new AssertionError("never saw " + what + ":\n" + this);
     }
 
+    /** Stops within 20 microseconds of the condition's coming true, which is before any packet can have arrived. */
+    void stepUntil(String what, BooleanSupplier condition) {
+        for (int steps = 0; !condition.getAsBoolean(); steps++) {
+            if (steps > 1_000_000) {
+                throw new AssertionError("never saw " + what + ":\n" + this);
+            }
+            timeline.runUntil(timeline.nowNanos() + 20_000);
+        }
+    }
+
     /** Waits until the wanted members are the voters, and all are whole. */
     void awaitHealth() {
         await("a healthy group", this::isHealthy);

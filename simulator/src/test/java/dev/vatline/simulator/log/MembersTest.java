@@ -6,8 +6,10 @@ import dev.vatline.log.Leadership;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.ReplicaStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Replicas that join, leave and fall behind. */
@@ -144,6 +146,38 @@ final class MembersTest {
         group.run(1000);
         assertThat(group.machine(0).disk.usedBytes()).isLessThan(100_000);
         assertThat(group.machine(1).disk.usedBytes()).isLessThan(100_000);
+    }
+
+    /** The old leader's uncommitted removal lets it win with two of three, so two of four must not commit. */
+    @Test
+    void twoOfFourVotersCommitNothing() {
+        for (int seed = 1; seed <= 10; seed++) {
+            Group group = Group.started(seed, 3, LogTuning.DEFAULT);
+            group.commit(20);
+            Machine old = group.leader();
+            group.want(List.of(0, 1, 3));
+            group.machine(3).start();
+            group.stepUntil("four voters", () -> old.status().voters().size() == 4);
+            group.commit(2);
+            group.run(5);
+            group.isolate(old.id);
+            Supplier<Optional<Machine>> winner = () -> group.machines.stream()
+                    .filter(machine -> machine != old && machine.isUp() && machine.replica.leader() == machine.id)
+                    .findAny();
+            group.stepUntil("an election", () -> winner.get().isPresent());
+            Machine rival = winner.get().orElseThrow();
+            int turncoat = rival.id == 1 ? 3 : 1;
+            group.isolate(turncoat);
+            group.blocked.removeAll(List.of(List.of(old.id, turncoat), List.of(turncoat, old.id)));
+            for (int round = 0; round < 500; round++) {
+                rival.write();
+                old.write();
+                group.run(10);
+            }
+            group.blocked.clear();
+            group.awaitHealth();
+            group.checkEveryReplica();
+        }
     }
 
     private static void commitUntilHealthy(Group group, long longestPauseMillis) {
