@@ -18,6 +18,9 @@
 
   <modules>
     <module>api</module>
+    <module>base</module>
+    <module>wire</module>
+    <module>values</module>
     <module>oracle</module>
     <module>kernel</module>
     <module>runtime</module>
@@ -52,6 +55,21 @@
       <dependency>
         <groupId>dev.vatline</groupId>
         <artifactId>vatline-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.vatline</groupId>
+        <artifactId>vatline-base</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.vatline</groupId>
+        <artifactId>vatline-wire</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.vatline</groupId>
+        <artifactId>vatline-values</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

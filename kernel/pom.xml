@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.vatline</groupId>
+      <artifactId>vatline-wire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.vatline</groupId>
       <artifactId>vatline-oracle</artifactId>
       <scope>test</scope>
     </dependency>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.vatline</groupId>
-      <artifactId>vatline-kernel</artifactId>
+      <artifactId>vatline-base</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.vatline</groupId>
-      <artifactId>vatline-api</artifactId>
+      <artifactId>vatline-values</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.vatline</groupId>

@@ -1,10 +1,10 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.runtime.value.Handle;
-import dev.vatline.runtime.value.Outcomes;
-import dev.vatline.runtime.value.References;
+import dev.vatline.base.Limits;
+import dev.vatline.values.Handle;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.References;
+import dev.vatline.wire.Outcome;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Trace;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

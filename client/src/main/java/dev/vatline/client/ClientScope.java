@@ -1,13 +1,13 @@
 package dev.vatline.client;
 
 import dev.vatline.api.Remote;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
-import dev.vatline.runtime.value.Handle;
-import dev.vatline.runtime.value.Outcomes;
-import dev.vatline.runtime.value.RemoteType;
-import dev.vatline.runtime.value.Scope;
+import dev.vatline.base.Names;
+import dev.vatline.values.Handle;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.Scope;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

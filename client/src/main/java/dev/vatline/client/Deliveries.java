@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.Event;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Trace;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
 import dev.vatline.api.Remote;
-import dev.vatline.runtime.value.RemoteType;
+import dev.vatline.values.RemoteType;
 import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 

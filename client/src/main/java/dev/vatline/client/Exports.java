@@ -1,6 +1,6 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Outcome.Certainty;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Outcome.Certainty;
 
 /** The failures that start in a client. */
 final class Failures {

@@ -1,9 +1,9 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.runtime.value.Handle;
-import dev.vatline.runtime.value.Scope;
+import dev.vatline.base.Names;
+import dev.vatline.values.Handle;
+import dev.vatline.values.Scope;
+import dev.vatline.wire.Outcome;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.runtime.value.Scope;
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
+import dev.vatline.values.Scope;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.util.ArrayDeque;

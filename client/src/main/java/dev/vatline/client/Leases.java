@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
+import dev.vatline.wire.session.Event;
 import java.util.ArrayDeque;
 
 /** The serial numbers that the kernel has lent for fresh names, used in rising order. */

@@ -2,11 +2,11 @@ package dev.vatline.client;
 
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.platform.Loop;
 import dev.vatline.runtime.host.HostDirectory;
-import dev.vatline.runtime.value.Outcomes;
-import dev.vatline.runtime.value.References;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.References;
+import dev.vatline.wire.Outcome;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.session.FromClient;
-import dev.vatline.kernel.session.ToClient;
-import dev.vatline.platform.Address;
+import dev.vatline.base.Address;
+import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.FromNode;
-import dev.vatline.platform.wire.ToNode;
+import dev.vatline.wire.port.FromNode;
+import dev.vatline.wire.port.ToNode;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.ToClient;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,9 +1,9 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.session.FromClient;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Trace;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
+import dev.vatline.wire.session.FromClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.vatline.platform.inject.Injection;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
-import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.values.Outcomes;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;

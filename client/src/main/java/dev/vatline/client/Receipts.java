@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.session.FromClient;
+import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.FromClient;
 
 /** Which of the kernel's events have been handled, and which of those it has been told about. */
 final class Receipts {

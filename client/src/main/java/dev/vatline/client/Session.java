@@ -1,12 +1,12 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.session.FromClient;
-import dev.vatline.kernel.session.ToClient;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.runtime.value.Outcomes;
+import dev.vatline.base.Names;
+import dev.vatline.values.Outcomes;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.ToClient;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;

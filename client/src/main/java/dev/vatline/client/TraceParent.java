@@ -1,6 +1,6 @@
 package dev.vatline.client;
 
-import dev.vatline.kernel.turn.Trace;
+import dev.vatline.wire.Trace;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

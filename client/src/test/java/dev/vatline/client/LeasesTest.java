@@ -2,8 +2,8 @@ package dev.vatline.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
+import dev.vatline.wire.session.Event;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

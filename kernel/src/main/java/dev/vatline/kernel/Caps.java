@@ -1,6 +1,6 @@
 package dev.vatline.kernel;
 
-import dev.vatline.kernel.turn.Limits;
+import dev.vatline.base.Limits;
 
 /**
  * How much one source may have under way. A connection is a client's session, or one vat's traffic to one kernel.

@@ -1,12 +1,12 @@
 package dev.vatline.kernel;
 
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
-import dev.vatline.kernel.session.Principal;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.wire.session.Principal;
 import java.util.List;
 
 /**
@@ -31,7 +31,7 @@ public interface Kernel {
     /**
      * Takes a packet that another kernel put out.
      *
-     * @throws dev.vatline.kernel.bytes.MalformedException and nothing has changed
+     * @throws dev.vatline.base.MalformedException and nothing has changed
      * @throws LostHistoryException if the peer has seen more of this kernel than its rows hold
      */
     void receive(int peer, byte[] packet);

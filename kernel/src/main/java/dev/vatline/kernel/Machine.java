@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Page;
@@ -7,17 +8,16 @@ import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.link.Headings;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
-import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Restored;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Stint;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.kernel.vat.Hosting;
+import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package dev.vatline.kernel;
 
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Trace;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import org.jspecify.annotations.Nullable;
 
 /**

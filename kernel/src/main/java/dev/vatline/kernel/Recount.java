@@ -1,7 +1,7 @@
 package dev.vatline.kernel;
 
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.order.Tally;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.vat.VatTally;
 import java.util.List;
 import java.util.Map;

@@ -6,11 +6,11 @@ import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Script;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;

@@ -5,8 +5,8 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.rig.Script;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

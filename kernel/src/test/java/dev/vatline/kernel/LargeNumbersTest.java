@@ -6,13 +6,13 @@ import static dev.vatline.kernel.rig.Wording.padded;
 import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Script;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

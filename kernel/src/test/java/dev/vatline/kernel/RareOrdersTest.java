@@ -6,13 +6,13 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Network;
 import dev.vatline.kernel.rig.Script;
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.Event;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

@@ -1,6 +1,6 @@
 package dev.vatline.log;
 
-import dev.vatline.kernel.store.Rows;
+import dev.vatline.base.Rows;
 import dev.vatline.log.store.View;
 
 /**

@@ -1,7 +1,7 @@
 package dev.vatline.log;
 
-import dev.vatline.kernel.store.Rows;
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows;
+import dev.vatline.base.Rows.Row;
 import dev.vatline.log.file.Entry;
 import dev.vatline.log.file.LogWriter;
 import dev.vatline.log.file.Position;

@@ -1,6 +1,6 @@
 package dev.vatline.log;
 
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.MalformedException;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
 import dev.vatline.log.raft.Wishes;

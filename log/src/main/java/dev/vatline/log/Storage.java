@@ -1,8 +1,8 @@
 package dev.vatline.log;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
 import dev.vatline.log.store.Checkpoints;
 import dev.vatline.platform.disk.Disk;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.vatline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows.Row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

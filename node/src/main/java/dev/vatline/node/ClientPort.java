@@ -1,7 +1,7 @@
 package dev.vatline.node;
 
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.turn.Limits;
+import dev.vatline.base.Limits;
+import dev.vatline.base.MalformedException;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -9,10 +9,10 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.FromNode;
-import dev.vatline.platform.wire.FromNode.Cause;
-import dev.vatline.platform.wire.ToNode;
+import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.wire.port.FromNode;
+import dev.vatline.wire.port.FromNode.Cause;
+import dev.vatline.wire.port.ToNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

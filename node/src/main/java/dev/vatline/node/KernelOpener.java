@@ -1,8 +1,8 @@
 package dev.vatline.node;
 
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.store.Rows;
 
 /** Opens a kernel, with its programs, each time that a replica starts to lead. It is called on that replica's loop. */
 public interface KernelOpener {

@@ -1,8 +1,8 @@
 package dev.vatline.node;
 
+import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Output;
-import dev.vatline.kernel.bytes.MalformedException;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
@@ -19,8 +19,8 @@ import dev.vatline.node.peer.Sender;
 import dev.vatline.node.telemetry.Meters;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.FromNode;
+import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.wire.port.FromNode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.vatline.node;
 
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.MalformedException;
 import dev.vatline.log.Storage;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -11,8 +11,8 @@ import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Sender;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.wire.port.ClusterMap.Seat;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.vatline.platform;
 
-import dev.vatline.kernel.turn.Limits;
+import dev.vatline.base.Limits;
 
 /**
  * Whole packets in order, both ways, until it closes. Packets that were in flight then may be lost. It can be used from

@@ -1,9 +1,9 @@
 package dev.vatline.runtime;
 
-import dev.vatline.kernel.turn.Value;
 import dev.vatline.runtime.program.LoadedProgram;
-import dev.vatline.runtime.value.Values;
 import dev.vatline.runtime.vat.Code;
+import dev.vatline.values.Values;
+import dev.vatline.wire.Value;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.URL;

@@ -1,10 +1,10 @@
 package dev.vatline.simulator;
 
-import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
+import dev.vatline.wire.Act;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

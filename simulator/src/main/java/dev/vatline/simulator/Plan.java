@@ -1,8 +1,8 @@
 package dev.vatline.simulator;
 
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.log.LogTuning;

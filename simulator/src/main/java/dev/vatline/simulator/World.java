@@ -1,12 +1,12 @@
 package dev.vatline.simulator;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Rows;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Recount;
-import dev.vatline.kernel.store.Rows;
-import dev.vatline.kernel.turn.Limits;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;

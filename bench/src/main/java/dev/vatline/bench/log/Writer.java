@@ -1,7 +1,7 @@
 package dev.vatline.bench.log;
 
+import dev.vatline.base.Rows;
 import dev.vatline.bench.load.Latencies;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.log.Leadership;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

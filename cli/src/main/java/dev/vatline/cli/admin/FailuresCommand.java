@@ -1,8 +1,8 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.base.Names;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.cli.Json;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;

@@ -1,7 +1,7 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.base.Names;
 import dev.vatline.cli.Json;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.VatContents;
 import dev.vatline.node.diagnosis.Words;

@@ -5,7 +5,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.cli.Json;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
-import dev.vatline.runtime.value.References;
+import dev.vatline.values.References;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,8 +1,8 @@
 package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
-import dev.vatline.runtime.value.Outcomes;
-import dev.vatline.runtime.value.ValueException;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.ValueException;
 
 /** The failures that start in the gateway. */
 final class Problems {

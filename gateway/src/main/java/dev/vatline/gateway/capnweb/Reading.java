@@ -1,7 +1,7 @@
 package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
-import dev.vatline.runtime.value.Values;
+import dev.vatline.values.Values;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
-import dev.vatline.kernel.turn.Value;
-import dev.vatline.runtime.value.Handle;
+import dev.vatline.values.Handle;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.vatline.gateway.capnweb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Failure;
-import dev.vatline.runtime.value.References;
+import dev.vatline.values.References;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.time.Instant;

@@ -1,6 +1,6 @@
 package dev.vatline.kernel.examine;
 
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
 import java.util.stream.Stream;
 
 /** What each fact keeps alive. Whatever could still lead to a turn counts as alive, so that no live object is accused. */

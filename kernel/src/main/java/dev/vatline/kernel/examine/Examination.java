@@ -1,9 +1,9 @@
 package dev.vatline.kernel.examine;
 
-import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Names;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.vatline.kernel.examine;
 
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
 import java.util.Arrays;
 
 /** A value, whose bytes are cut short if there are more than were asked for. */

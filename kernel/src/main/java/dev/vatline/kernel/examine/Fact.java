@@ -1,8 +1,8 @@
 package dev.vatline.kernel.examine;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
 import java.util.List;
 
 /** What one row says, for an operator. Times are since the epoch, by the clock of the kernel that has the row. */

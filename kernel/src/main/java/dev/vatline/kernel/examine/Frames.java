@@ -1,5 +1,6 @@
 package dev.vatline.kernel.examine;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
@@ -8,7 +9,6 @@ import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
 import java.util.List;
 import java.util.stream.LongStream;
 

@@ -1,6 +1,6 @@
 package dev.vatline.kernel.examine;
 
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
 import java.util.List;
 
 /**

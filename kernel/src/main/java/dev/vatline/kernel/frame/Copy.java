@@ -1,10 +1,10 @@
 package dev.vatline.kernel.frame;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import dev.vatline.base.Names;
+import dev.vatline.wire.Outcome;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

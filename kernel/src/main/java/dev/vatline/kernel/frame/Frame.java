@@ -1,7 +1,7 @@
 package dev.vatline.kernel.frame;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 
 /** What one kernel says to another, or to itself. All frames share one order, which the gate keeps. */
 public sealed interface Frame

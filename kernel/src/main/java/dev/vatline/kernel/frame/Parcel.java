@@ -1,8 +1,8 @@
 package dev.vatline.kernel.frame;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.wire.Value;
 import java.util.List;
 
 /** A message on its way, with a copy of each reference that it mentions, directly or through a settled promise. */

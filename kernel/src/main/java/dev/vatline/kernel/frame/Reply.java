@@ -1,9 +1,9 @@
 package dev.vatline.kernel.frame;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import dev.vatline.base.Names;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package dev.vatline.kernel.link;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.store.Agenda;

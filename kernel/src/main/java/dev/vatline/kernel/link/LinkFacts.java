@@ -1,11 +1,11 @@
 package dev.vatline.kernel.link;
 
-import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Frames;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
 import java.util.List;
 
 /** The rows of links and of the gate, for an operator. */

@@ -1,14 +1,14 @@
 package dev.vatline.kernel.link;
 
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Names;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Charge;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Trace;
+import dev.vatline.wire.Trace;
 import org.jspecify.annotations.Nullable;
 
 /** Who sends: one turn of a vat, or one request of a client. */

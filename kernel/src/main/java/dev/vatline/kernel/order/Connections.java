@@ -1,9 +1,10 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Via;
@@ -17,8 +18,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

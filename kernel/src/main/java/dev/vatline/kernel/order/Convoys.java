@@ -1,9 +1,9 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Names;
 
 /**
  * Limits how much of a pipeline travels with its work. A call that is on its way to an object leads a <em>convoy</em>:

@@ -1,7 +1,7 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 
 /** Bytes that a source has sent on a crowded connection, and must now wait for. {@link Connections} pays them off. */
 public final class Debt {

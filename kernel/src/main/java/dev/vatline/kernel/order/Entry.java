@@ -1,13 +1,13 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Past;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Roster;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a c-list: what one holder knows of one object, resolver or promise. */

@@ -1,10 +1,10 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
 import org.jspecify.annotations.Nullable;
 
 /** The objects and resolvers whose home is here, and their counts. */

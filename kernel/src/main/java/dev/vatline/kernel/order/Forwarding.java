@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
@@ -10,9 +12,7 @@ import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Stint;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,13 +1,13 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
-import dev.vatline.kernel.turn.Names;
 
 /** One holder's grip on an object or a promise: part of a c-list entry, or a forwarder's own. */
 public final class Handle {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Resolution;
@@ -9,7 +10,6 @@ import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Names;
 
 /**
  * Sends frames through handles, and splits and joins their weights.

@@ -1,8 +1,8 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Names;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

@@ -1,7 +1,8 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
-import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.examine.Excerpt;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Frames;
@@ -11,9 +12,8 @@ import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Parcel;
@@ -7,10 +9,8 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,14 +1,14 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.frame.Lineage;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Roster;
 import dev.vatline.kernel.store.Span;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** A promise at its home: a queue until it is resolved, and then a forwarder or a plain value. */

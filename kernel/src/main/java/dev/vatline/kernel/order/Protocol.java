@@ -7,7 +7,7 @@ import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import java.util.function.Consumer;
 
 /** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */

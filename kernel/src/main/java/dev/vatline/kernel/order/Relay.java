@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Frame;
@@ -13,8 +15,6 @@ import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

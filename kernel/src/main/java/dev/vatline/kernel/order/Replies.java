@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
@@ -12,8 +13,7 @@ import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;

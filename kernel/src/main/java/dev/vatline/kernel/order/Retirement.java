@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Agenda;
@@ -9,8 +10,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import java.util.Objects;
 
 /**

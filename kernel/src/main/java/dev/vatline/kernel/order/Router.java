@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
@@ -10,7 +11,6 @@ import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Names;
 import java.util.function.Consumer;
 
 /** Takes frames through the gate, and acts on each one that passes. */

@@ -1,6 +1,6 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
 import java.util.Comparator;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;

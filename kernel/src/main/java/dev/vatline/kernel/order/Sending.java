@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Context;
@@ -15,10 +16,9 @@ import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Trace;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.link.Position;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

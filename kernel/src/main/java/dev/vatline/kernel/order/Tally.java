@@ -1,5 +1,7 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
@@ -7,9 +9,7 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

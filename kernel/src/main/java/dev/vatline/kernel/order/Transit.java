@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
@@ -12,7 +13,6 @@ import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Names;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
 
 /** The one row that a restore adds. The kernel that finds it ends its clients' incarnations, and deletes it. */
 public final class Restored {

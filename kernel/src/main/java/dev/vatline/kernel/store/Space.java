@@ -1,6 +1,7 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Rows;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 

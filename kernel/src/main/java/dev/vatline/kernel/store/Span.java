@@ -1,7 +1,7 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 
 /** Where one of the {@link Queues} starts and ends. It is part of its owner's row. */
 public final class Span {

@@ -1,8 +1,9 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

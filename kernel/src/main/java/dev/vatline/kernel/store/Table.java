@@ -1,7 +1,7 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.store.Slots.Slot;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,10 @@
 package dev.vatline.kernel.turn;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+
 /** The failures that the kernel itself causes. Programs can rely on their types. */
 public final class Errors {
     private static final String ORIGIN = "kernel";

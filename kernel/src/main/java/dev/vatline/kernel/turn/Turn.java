@@ -1,5 +1,7 @@
 package dev.vatline.kernel.turn;
 
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 
 /**

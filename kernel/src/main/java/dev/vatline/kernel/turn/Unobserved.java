@@ -1,5 +1,8 @@
 package dev.vatline.kernel.turn;
 
+import dev.vatline.base.Names;
+import dev.vatline.wire.Outcome;
+
 /**
  * The failure of a continuation, a timer or a call whose result nobody watched.
  *

@@ -1,7 +1,7 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.session.Principal;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
+import dev.vatline.wire.session.Principal;
 
 /** One client connection, and how much it has been told. It is not stored. */
 final class Attachment {

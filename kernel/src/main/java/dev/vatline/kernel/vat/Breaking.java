@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Lineage;
@@ -8,8 +9,7 @@ import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -1,13 +1,13 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
-import dev.vatline.kernel.session.FromClient;
-import dev.vatline.kernel.session.Principal;
-import dev.vatline.kernel.session.ToClient;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.Principal;
+import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

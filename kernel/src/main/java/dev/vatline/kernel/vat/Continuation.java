@@ -1,10 +1,10 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Trace;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Trace;
+import dev.vatline.wire.Value;
 import org.jspecify.annotations.Nullable;
 
 /** A message that a vat has saved for one of its objects. */

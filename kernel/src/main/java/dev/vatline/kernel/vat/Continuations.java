@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.order.Entry;
@@ -11,10 +12,9 @@ import dev.vatline.kernel.store.Rosters;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Trace;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Trace;
+import dev.vatline.wire.Value;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

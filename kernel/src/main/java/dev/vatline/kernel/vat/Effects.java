@@ -1,5 +1,7 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Actor;
@@ -8,11 +10,9 @@ import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,13 +1,13 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
-import dev.vatline.kernel.session.Event;
 import dev.vatline.kernel.store.Queues;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.Event;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

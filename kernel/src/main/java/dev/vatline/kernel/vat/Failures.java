@@ -1,11 +1,11 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Unobserved;
+import dev.vatline.wire.Outcome;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 
 /** What a vat did lately, as a guess at what it will do next. */
 final class Habits {

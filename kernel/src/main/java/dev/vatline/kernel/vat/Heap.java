@@ -1,16 +1,16 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Limits;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Exports;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

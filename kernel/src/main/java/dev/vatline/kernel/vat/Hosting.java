@@ -7,8 +7,8 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Programs;
+import dev.vatline.wire.Outcome;
 
 /** The parts that run vats and sessions, wired together over the ordering protocol. */
 public final class Hosting {

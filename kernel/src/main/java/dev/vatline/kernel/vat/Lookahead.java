@@ -3,7 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
 import org.jspecify.annotations.Nullable;
 
 /**

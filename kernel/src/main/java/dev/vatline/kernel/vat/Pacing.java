@@ -1,7 +1,8 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.link.Links;
@@ -16,7 +17,6 @@ import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Names;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

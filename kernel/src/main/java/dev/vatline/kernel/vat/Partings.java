@@ -1,13 +1,13 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Names;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

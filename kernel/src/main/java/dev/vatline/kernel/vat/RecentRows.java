@@ -1,8 +1,8 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Hashes;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Hashes;
+import dev.vatline.wire.Value;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

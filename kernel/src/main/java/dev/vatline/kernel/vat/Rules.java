@@ -1,14 +1,14 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.order.Actor;
-import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.NameIndex;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.NameIndex;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
@@ -9,8 +10,7 @@ import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Stint;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
 import java.util.Objects;
 
 /** Gives a vat its share of the kernel: a few notices and pieces of mail, in the order that the promises require. */

@@ -1,10 +1,10 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.store.Span;
-import dev.vatline.kernel.turn.Names;
 
 /** What is stored of a client's session, beside its vat. An incarnation is one client process's time in it. */
 final class Session {

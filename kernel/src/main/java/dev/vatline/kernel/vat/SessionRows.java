@@ -1,11 +1,11 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.session.FromClient;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
+import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.FromClient;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,20 +1,20 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.frame.Call;
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.session.FromClient;
-import dev.vatline.kernel.session.Principal;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.Principal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.frame.Call;
@@ -11,13 +12,12 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Replies;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Act;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

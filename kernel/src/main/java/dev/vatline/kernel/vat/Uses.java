@@ -1,10 +1,10 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.NameIndex;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Names;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.NameIndex;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.store.Span;
 
 /** A vat's own row. A client's session is a vat whose turns run outside the cluster. */

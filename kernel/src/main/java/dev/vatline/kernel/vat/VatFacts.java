@@ -1,7 +1,7 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Decoder;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Excerpt;
 import dev.vatline.kernel.examine.Fact;
@@ -15,7 +15,7 @@ import dev.vatline.kernel.order.OrderFacts;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Tally;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
 
 /** What vats have saved, for a recount. */
 public final class VatTally {

@@ -1,7 +1,8 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Decoder;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Mailboxes;
@@ -10,7 +11,6 @@ import dev.vatline.kernel.store.Queues;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
-import dev.vatline.kernel.turn.Names;
 import java.util.Objects;
 
 /** The vats of this kernel, and what waits for each of them. */

@@ -2,12 +2,12 @@ package dev.vatline.kernel.examine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.kernel.turn.Names;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

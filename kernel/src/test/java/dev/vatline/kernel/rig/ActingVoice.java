@@ -1,11 +1,11 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
 import dev.vatline.oracle.program.Voice;
+import dev.vatline.wire.Act;
 import java.util.ArrayList;
 import java.util.List;
 

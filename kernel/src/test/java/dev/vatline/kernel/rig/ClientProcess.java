@@ -1,14 +1,14 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.session.FromClient;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Names;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
 import dev.vatline.oracle.program.Actor;
 import dev.vatline.oracle.program.Troupe;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
+import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.FromClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Value;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
 import dev.vatline.oracle.program.Actor;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Recount;
 import dev.vatline.kernel.store.Key;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.kernel.session.Event;
-import dev.vatline.kernel.session.FromClient;
-import dev.vatline.kernel.session.Principal;
-import dev.vatline.kernel.session.ToClient;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.Principal;
+import dev.vatline.wire.session.ToClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

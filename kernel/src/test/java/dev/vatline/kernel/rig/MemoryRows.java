@@ -1,6 +1,6 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.kernel.store.Rows;
+import dev.vatline.base.Rows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

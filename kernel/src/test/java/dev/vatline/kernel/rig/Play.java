@@ -1,10 +1,10 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.kernel.turn.Act;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 

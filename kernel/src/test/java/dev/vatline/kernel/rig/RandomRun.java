@@ -1,9 +1,9 @@
 package dev.vatline.kernel.rig;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Oracle;

@@ -2,12 +2,12 @@ package dev.vatline.kernel.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.vatline.kernel.turn.Act;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Turn;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.List;
 
 /** The program of each kernel's host. It makes and ends vats, and keeps objects under names. */

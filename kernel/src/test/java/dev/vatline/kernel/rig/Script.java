@@ -2,12 +2,12 @@ package dev.vatline.kernel.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,14 +1,14 @@
 package dev.vatline.kernel.rig;
 
-import dev.vatline.kernel.turn.Act;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
 import dev.vatline.oracle.program.Actor;
 import dev.vatline.oracle.program.Stage;
 import dev.vatline.oracle.program.Voice;
+import dev.vatline.wire.Act;
 import java.util.List;
 
 /** One turn of a random program, directly on a kernel. */

@@ -2,11 +2,11 @@ package dev.vatline.kernel.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Names;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

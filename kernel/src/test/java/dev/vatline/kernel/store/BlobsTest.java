@@ -2,7 +2,7 @@ package dev.vatline.kernel.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.kernel.bytes.Decoder;
+import dev.vatline.base.Decoder;
 import dev.vatline.kernel.rig.MemoryRows;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,10 +3,10 @@ package dev.vatline.kernel.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.MemoryRows;
-import dev.vatline.kernel.turn.Names;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -4,6 +4,10 @@ import static dev.vatline.kernel.rig.Wording.value;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.base.Names;
+import dev.vatline.wire.NameIndex;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

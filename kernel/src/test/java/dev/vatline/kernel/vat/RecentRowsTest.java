@@ -3,8 +3,8 @@ package dev.vatline.kernel.vat;
 import static dev.vatline.kernel.rig.Wording.padded;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Encoder;
+import dev.vatline.wire.Value;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;

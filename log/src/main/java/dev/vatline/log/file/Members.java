@@ -1,8 +1,8 @@
 package dev.vatline.log.file;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
 import java.util.List;
 import java.util.stream.Stream;
 

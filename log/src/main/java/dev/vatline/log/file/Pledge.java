@@ -1,7 +1,7 @@
 package dev.vatline.log.file;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 
 /**
  * What a replica must remember besides its entries.

@@ -1,8 +1,8 @@
 package dev.vatline.log.file;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
 
 /** Where an entry is in a log. Of two logs, the one whose last position compares higher is ahead. */
 public record Position(long index, int term) implements Comparable<Position> {

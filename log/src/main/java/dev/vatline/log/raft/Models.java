@@ -1,6 +1,6 @@
 package dev.vatline.log.raft;
 
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.log.file.Entry;
 import dev.vatline.log.file.Log;
 import dev.vatline.log.file.LogWriter;

@@ -1,6 +1,6 @@
 package dev.vatline.log.raft;
 
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows.Row;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.store.Batch;
 import dev.vatline.log.store.Checkpoint;

@@ -1,6 +1,6 @@
 package dev.vatline.log.store;
 
-import dev.vatline.kernel.bytes.Hashes;
+import dev.vatline.base.Hashes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

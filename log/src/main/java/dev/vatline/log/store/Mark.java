@@ -1,7 +1,7 @@
 package dev.vatline.log.store;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.log.file.Members;
 import dev.vatline.log.file.Position;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.vatline.log.store;
 
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;

@@ -1,6 +1,6 @@
 package dev.vatline.log.store;
 
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows.Row;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,6 @@
 package dev.vatline.log.store;
 
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows.Row;
 import dev.vatline.log.file.Scope;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,6 @@
 package dev.vatline.log.store;
 
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows.Row;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.file.Members;
 import dev.vatline.log.file.Position;

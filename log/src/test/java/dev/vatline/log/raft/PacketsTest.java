@@ -3,8 +3,8 @@ package dev.vatline.log.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
 import dev.vatline.log.file.Entry;
 import dev.vatline.log.file.Members;
 import dev.vatline.log.file.Position;

@@ -2,7 +2,7 @@ package dev.vatline.log.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows.Row;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

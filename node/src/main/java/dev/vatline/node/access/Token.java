@@ -1,9 +1,9 @@
 package dev.vatline.node.access;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.session.Principal;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.runtime.Grant;
+import dev.vatline.wire.session.Principal;
 
 /**
  * What the cluster knows of one client secret.

@@ -1,16 +1,16 @@
 package dev.vatline.node.admin;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Rows.Row;
 import dev.vatline.kernel.examine.Page;
-import dev.vatline.kernel.store.Rows.Row;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.telemetry.Span;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.wire.port.ClusterMap.Seat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

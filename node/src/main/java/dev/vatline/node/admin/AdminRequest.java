@@ -1,7 +1,7 @@
 package dev.vatline.node.admin;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.charter.Amendment;

@@ -1,8 +1,8 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Backlog;
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,10 +1,10 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Census;
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
 import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.wire.port.ClusterMap;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

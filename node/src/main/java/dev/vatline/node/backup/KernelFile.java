@@ -1,10 +1,10 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.store.Rows.Row;
-import dev.vatline.kernel.turn.Limits;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Limits;
+import dev.vatline.base.MalformedException;
+import dev.vatline.base.Rows.Row;
 import dev.vatline.node.admin.AdminReply;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;

@@ -1,8 +1,8 @@
 package dev.vatline.node.backup;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Charter;

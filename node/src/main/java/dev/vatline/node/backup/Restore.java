@@ -1,12 +1,12 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.base.Rows.Row;
 import dev.vatline.kernel.store.Restored;
-import dev.vatline.kernel.store.Rows.Row;
 import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
-import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.wire.port.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

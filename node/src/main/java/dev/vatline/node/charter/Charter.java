@@ -1,12 +1,12 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import dev.vatline.base.Names;
 import dev.vatline.node.access.Token;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.wire.port.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.wire.port.ClusterMap;
 
 /** How a cluster spreads its kernels. It is fixed when the cluster is founded. */
 public record Layout(int replicas, Placement placement, int kernelsPerNode) {

@@ -1,10 +1,10 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Labels;

@@ -1,6 +1,6 @@
 package dev.vatline.node.diagnosis;
 
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

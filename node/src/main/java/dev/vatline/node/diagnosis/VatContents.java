@@ -1,17 +1,17 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Excerpt;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Value;
 import dev.vatline.node.charter.Labels;
-import dev.vatline.runtime.value.PlainValues;
-import dev.vatline.runtime.value.ValueException;
+import dev.vatline.values.PlainValues;
+import dev.vatline.values.ValueException;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;

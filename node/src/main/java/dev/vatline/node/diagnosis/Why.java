@@ -1,8 +1,8 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.turn.Names;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

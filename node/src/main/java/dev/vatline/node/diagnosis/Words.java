@@ -1,10 +1,10 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Excerpt;
 import dev.vatline.kernel.examine.Fact;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.node.charter.Labels;
-import dev.vatline.runtime.value.PlainValues;
+import dev.vatline.values.PlainValues;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -1,14 +1,14 @@
 package dev.vatline.node.drive;
 
+import dev.vatline.base.MalformedException;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.session.Principal;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.store.View;
 import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.platform.Loop;
+import dev.vatline.wire.session.Principal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

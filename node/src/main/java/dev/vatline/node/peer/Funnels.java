@@ -1,6 +1,6 @@
 package dev.vatline.node.peer;
 
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.MalformedException;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.node.peer.PeerMessage.Relayed;

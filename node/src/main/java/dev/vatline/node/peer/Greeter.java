@@ -1,13 +1,13 @@
 package dev.vatline.node.peer;
 
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.MalformedException;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.wire.port.ClusterMap.Member;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;

@@ -1,6 +1,6 @@
 package dev.vatline.node.peer;
 
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.MalformedException;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Connection;
 import java.util.function.Function;

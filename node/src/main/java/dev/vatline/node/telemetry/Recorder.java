@@ -1,13 +1,13 @@
 package dev.vatline.node.telemetry;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
-import dev.vatline.kernel.turn.Trace;
 import dev.vatline.platform.Loop;
-import dev.vatline.runtime.value.Outcomes;
-import dev.vatline.runtime.value.Values;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.Values;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

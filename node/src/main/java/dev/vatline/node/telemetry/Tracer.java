@@ -1,7 +1,7 @@
 package dev.vatline.node.telemetry;
 
-import dev.vatline.kernel.turn.Trace;
 import dev.vatline.platform.Loop;
+import dev.vatline.wire.Trace;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

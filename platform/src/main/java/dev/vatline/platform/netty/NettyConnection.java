@@ -1,6 +1,6 @@
 package dev.vatline.platform.netty;
 
-import dev.vatline.kernel.bytes.MalformedException;
+import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Connection;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

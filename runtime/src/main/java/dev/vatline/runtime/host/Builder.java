@@ -3,14 +3,14 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.base.Names;
 import dev.vatline.runtime.program.Jar;
-import dev.vatline.runtime.value.Handle;
-import dev.vatline.runtime.value.References;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.Handle;
+import dev.vatline.values.References;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
 import java.util.List;
 
 /**

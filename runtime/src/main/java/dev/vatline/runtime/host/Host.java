@@ -3,7 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
-import dev.vatline.runtime.value.Packed;
+import dev.vatline.values.Packed;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,12 +1,12 @@
 package dev.vatline.runtime.host;
 
 import dev.vatline.api.Remote;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
-import dev.vatline.runtime.value.References;
-import dev.vatline.runtime.value.Values;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.References;
+import dev.vatline.values.Values;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;

@@ -3,11 +3,11 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
-import dev.vatline.runtime.value.Handle;
-import dev.vatline.runtime.value.Packed;
-import dev.vatline.runtime.value.References;
-import dev.vatline.runtime.value.Scope;
-import dev.vatline.runtime.value.Values;
+import dev.vatline.values.Handle;
+import dev.vatline.values.Packed;
+import dev.vatline.values.References;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Values;
 import java.util.List;
 
 /** One host's part of the idempotency keys that belong to no session: those that hash to it. */

@@ -1,6 +1,6 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.runtime.value.Packed;
+import dev.vatline.values.Packed;
 import java.util.Optional;
 
 /**

@@ -6,7 +6,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.Grant;
-import dev.vatline.runtime.value.Packed;
+import dev.vatline.values.Packed;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

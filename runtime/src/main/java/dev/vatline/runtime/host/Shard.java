@@ -5,7 +5,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
-import dev.vatline.kernel.turn.Names;
+import dev.vatline.base.Names;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.runtime.program.Schema;
-import dev.vatline.runtime.value.Packed;
+import dev.vatline.values.Packed;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

@@ -117,6 +117,7 @@ final class AllowList {
     static boolean isReserved(String name) {
         return name.startsWith("java/")
                 || name.startsWith("dev/vatline/api/")
+                || name.startsWith("dev/vatline/values/")
                 || name.startsWith("dev/vatline/runtime/");
     }
 

@@ -1,8 +1,8 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.program.Schema.Part;
-import dev.vatline.runtime.value.RemoteType;
 import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.RemoteType;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.program.Watchdog.Finding;

@@ -2,11 +2,11 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.api.Durable;
 import dev.vatline.api.spi.CurrentTurn;
-import dev.vatline.runtime.value.RemoteType;
-import dev.vatline.runtime.value.ValueException;
-import dev.vatline.runtime.value.Values;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.Values;
 import java.lang.classfile.ClassModel;
 import java.lang.reflect.Modifier;
 import java.time.Duration;

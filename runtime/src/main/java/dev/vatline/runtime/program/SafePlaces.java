@@ -26,7 +26,7 @@ final class SafePlaces {
             """);
 
     private static final Set<String> CALLER_PACKAGES =
-            AllowList.words("dev.vatline.", "api runtime.program runtime.value runtime.vat");
+            AllowList.words("dev.vatline.", "api runtime.program values runtime.vat");
 
     private SafePlaces() {}
 

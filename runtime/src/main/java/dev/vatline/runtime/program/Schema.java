@@ -1,14 +1,14 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.runtime.value.EnumShape;
-import dev.vatline.runtime.value.ItemsShape;
-import dev.vatline.runtime.value.MapShape;
-import dev.vatline.runtime.value.RecordShape;
-import dev.vatline.runtime.value.RemoteType;
-import dev.vatline.runtime.value.Scalar;
-import dev.vatline.runtime.value.SealedShape;
-import dev.vatline.runtime.value.Shape;
 import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.EnumShape;
+import dev.vatline.values.ItemsShape;
+import dev.vatline.values.MapShape;
+import dev.vatline.values.RecordShape;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.Scalar;
+import dev.vatline.values.SealedShape;
+import dev.vatline.values.Shape;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,8 +1,8 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Durable;
-import dev.vatline.runtime.value.ValueException;
-import dev.vatline.runtime.value.Values;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.Values;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 

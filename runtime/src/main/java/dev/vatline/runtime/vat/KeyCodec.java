@@ -1,14 +1,14 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Remote;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.runtime.value.EnumShape;
-import dev.vatline.runtime.value.RecordShape;
-import dev.vatline.runtime.value.References;
-import dev.vatline.runtime.value.Scalar;
-import dev.vatline.runtime.value.Scope;
-import dev.vatline.runtime.value.Shape;
-import dev.vatline.runtime.value.ValueException;
+import dev.vatline.base.Encoder;
+import dev.vatline.values.EnumShape;
+import dev.vatline.values.RecordShape;
+import dev.vatline.values.References;
+import dev.vatline.values.Scalar;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Shape;
+import dev.vatline.values.ValueException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

@@ -1,8 +1,8 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Durable;
-import dev.vatline.runtime.value.RemoteType;
-import dev.vatline.runtime.value.ValueException;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.ValueException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

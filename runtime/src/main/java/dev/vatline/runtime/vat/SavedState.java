@@ -1,15 +1,15 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.kernel.turn.Value;
-import dev.vatline.runtime.value.ItemsShape;
-import dev.vatline.runtime.value.Label;
-import dev.vatline.runtime.value.MapShape;
-import dev.vatline.runtime.value.Scalar;
-import dev.vatline.runtime.value.Scope;
-import dev.vatline.runtime.value.Shape;
-import dev.vatline.runtime.value.ValueException;
-import dev.vatline.runtime.value.ValueReader;
-import dev.vatline.runtime.value.ValueWriter;
+import dev.vatline.values.ItemsShape;
+import dev.vatline.values.Label;
+import dev.vatline.values.MapShape;
+import dev.vatline.values.Scalar;
+import dev.vatline.values.Scope;
+import dev.vatline.values.Shape;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.ValueReader;
+import dev.vatline.values.ValueWriter;
+import dev.vatline.wire.Value;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;

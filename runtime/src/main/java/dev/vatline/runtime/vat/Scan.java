@@ -1,8 +1,8 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.base.Limits;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Limits;
-import dev.vatline.kernel.turn.Value;
+import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

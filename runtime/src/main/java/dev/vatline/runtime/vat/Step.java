@@ -1,14 +1,14 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Value;
-import dev.vatline.runtime.value.Handle;
-import dev.vatline.runtime.value.RemoteMethod;
-import dev.vatline.runtime.value.RemoteType;
-import dev.vatline.runtime.value.Scope;
-import dev.vatline.runtime.value.ValueException;
-import dev.vatline.runtime.value.Values;
+import dev.vatline.base.Names;
+import dev.vatline.values.Handle;
+import dev.vatline.values.RemoteMethod;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.Scope;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.Values;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.util.Arrays;

@@ -4,19 +4,19 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.spi.CurrentTurn;
-import dev.vatline.kernel.turn.Act;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
 import dev.vatline.kernel.turn.Turn;
-import dev.vatline.kernel.turn.Value;
-import dev.vatline.runtime.value.Handle;
-import dev.vatline.runtime.value.Outcomes;
-import dev.vatline.runtime.value.References;
-import dev.vatline.runtime.value.RemoteMethod;
-import dev.vatline.runtime.value.RemoteType;
-import dev.vatline.runtime.value.ValueException;
-import dev.vatline.runtime.value.ValueReader;
+import dev.vatline.values.Handle;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.References;
+import dev.vatline.values.RemoteMethod;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.ValueReader;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ public final class TurnRunner {
     public static final String CONSTRUCTOR = "<init>";
 
     /** The class that calls a program's methods. */
-    private static final String INVOKER = "dev.vatline.runtime.value.Invokers";
+    private static final String INVOKER = "dev.vatline.values.Invokers";
 
     /** How far the turn got. */
     public enum Progress {
@@ -219,6 +219,7 @@ public final class TurnRunner {
             String name = frames[i].getClassName();
             boolean isOurs = frames[i].getModuleName() != null
                     || name.startsWith("dev.vatline.runtime.")
+                    || name.startsWith("dev.vatline.values.")
                     || name.startsWith("dev.vatline.api.");
             if (name.equals(TurnRunner.class.getName())) {
                 break;

@@ -2,17 +2,17 @@ package dev.vatline.runtime.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Grant;
-import dev.vatline.runtime.value.Packed;
-import dev.vatline.runtime.value.RemoteMethod;
-import dev.vatline.runtime.value.RemoteType;
-import dev.vatline.runtime.value.Shape;
-import dev.vatline.runtime.value.Values;
+import dev.vatline.values.Packed;
+import dev.vatline.values.RemoteMethod;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.Shape;
+import dev.vatline.values.Values;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -3,12 +3,12 @@ package dev.vatline.runtime.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.kernel.turn.Act;
-import dev.vatline.kernel.turn.Names;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

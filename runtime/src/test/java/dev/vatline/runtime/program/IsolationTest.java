@@ -3,9 +3,9 @@ package dev.vatline.runtime.program;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.kernel.turn.Value;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

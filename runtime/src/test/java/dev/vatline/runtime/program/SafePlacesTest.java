@@ -12,8 +12,8 @@ class SafePlacesTest {
     @CsvSource(delimiter = '|', textBlock = """
             true  | java.util.HashMap$TreeNode.find java.util.HashSet.add app.App.run dev.vatline.kernel.Kernel.work
             true  | java.util.regex.Pattern$Branch.match app.App.<clinit> java.lang.Class.forName
-            true  | java.util.HashMap.put dev.vatline.runtime.value.MapShape.read dev.vatline.kernel.Kernel.work
-            false | dev.vatline.runtime.value.MapShape.read dev.vatline.kernel.Kernel.work
+            true  | java.util.HashMap.put dev.vatline.values.MapShape.read dev.vatline.kernel.Kernel.work
+            false | dev.vatline.values.MapShape.read dev.vatline.kernel.Kernel.work
             false | java.util.HashMap.put dev.vatline.kernel.store.Cache.get dev.vatline.runtime.vat.RowTable.get app.App.run
             false | java.util.concurrent.ConcurrentHashMap.putVal java.time.ZoneId.of app.App.run
             false | java.util.HashMap.put java.lang.ClassLoader.loadClass app.App.run

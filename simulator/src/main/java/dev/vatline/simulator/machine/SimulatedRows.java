@@ -1,6 +1,6 @@
 package dev.vatline.simulator.machine;
 
-import dev.vatline.kernel.store.Rows.Row;
+import dev.vatline.base.Rows.Row;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.DamageException;
 import java.nio.charset.StandardCharsets;

@@ -1,7 +1,7 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Restored;
-import dev.vatline.kernel.store.Rows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.base.Rows;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminRequest;

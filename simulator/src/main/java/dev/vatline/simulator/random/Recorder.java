@@ -1,13 +1,13 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.kernel.store.Rows;
-import dev.vatline.kernel.turn.Outcome;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Renaming;
 import dev.vatline.oracle.Step;
+import dev.vatline.wire.Outcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -2,10 +2,10 @@ package dev.vatline.simulator.diagnosis;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Names;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;

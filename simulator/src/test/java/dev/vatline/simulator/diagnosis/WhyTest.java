@@ -22,9 +22,9 @@ import static dev.vatline.simulator.diagnosis.Office.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
+import dev.vatline.base.Names;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
-import dev.vatline.kernel.turn.Names;
 import dev.vatline.node.diagnosis.Explanation;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Why;

@@ -1,9 +1,8 @@
 package dev.vatline.simulator.fuzz;
 
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.session.ToClient;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
 import dev.vatline.log.file.Entry;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.store.Batch;
@@ -11,9 +10,10 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.peer.PeerMessage;
-import dev.vatline.platform.wire.FromNode;
-import dev.vatline.platform.wire.ToNode;
 import dev.vatline.runtime.Grant;
+import dev.vatline.wire.port.FromNode;
+import dev.vatline.wire.port.ToNode;
+import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

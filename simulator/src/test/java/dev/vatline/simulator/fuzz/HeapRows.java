@@ -1,6 +1,6 @@
 package dev.vatline.simulator.fuzz;
 
-import dev.vatline.kernel.store.Rows;
+import dev.vatline.base.Rows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,17 +1,17 @@
 package dev.vatline.simulator.fuzz;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.bytes.Decoder;
-import dev.vatline.kernel.bytes.Encoder;
-import dev.vatline.kernel.bytes.MalformedException;
-import dev.vatline.kernel.session.Principal;
-import dev.vatline.kernel.store.Rows;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.runtime.Grant;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
 

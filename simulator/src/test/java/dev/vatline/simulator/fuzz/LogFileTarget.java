@@ -1,6 +1,6 @@
 package dev.vatline.simulator.fuzz;
 
-import dev.vatline.kernel.store.Rows;
+import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.Replica;

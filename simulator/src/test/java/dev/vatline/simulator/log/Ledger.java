@@ -2,7 +2,7 @@ package dev.vatline.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.kernel.store.Rows;
+import dev.vatline.base.Rows;
 import dev.vatline.log.Replica;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

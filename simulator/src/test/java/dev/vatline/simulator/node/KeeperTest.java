@@ -2,7 +2,7 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.kernel.store.Rows;
+import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.store.View;
 import dev.vatline.node.access.Tokens;
@@ -12,12 +12,12 @@ import dev.vatline.node.charter.Keeper;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Self;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.fuzz.HeapRows;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.machine.Timeline;
 import dev.vatline.simulator.network.Host;
+import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.wire.port.ClusterMap.Seat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.saved;
 
+import dev.vatline.base.Address;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
@@ -15,7 +16,6 @@ import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.telemetry.Usage;
-import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Pipe;

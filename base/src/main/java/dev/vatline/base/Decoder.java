@@ -1,0 +1,179 @@
+package dev.vatline.base;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what an {@link Encoder} wrote. Any fault in the bytes is a {@link MalformedException}, and no length makes it
+ * allocate more than a small multiple of its input.
+ */
+public final class Decoder {
+    private static final long[] NO_NAMES = {};
+
+    private final byte[] buffer;
+    private final int end;
+    private int offset;
+    private @Nullable LongFunction<byte[]> keeper;
+
+    public Decoder(byte[] buffer) {
+        this(buffer, 0, buffer.length);
+    }
+
+    public Decoder(byte[] buffer, int offset, int length) {
+        this.buffer = buffer;
+        this.offset = offset;
+        this.end = offset + length;
+    }
+
+    /** Reads one item that must fill {@code bytes} exactly. */
+    public static <T> T whole(byte[] bytes, Function<Decoder, T> reader) {
+        return new Decoder(bytes).whole(reader);
+    }
+
+    /** Reads one item that must fill the rest exactly. */
+    public <T> T whole(Function<Decoder, T> reader) {
+        T item = reader.apply(this);
+        if (remaining() != 0) {
+            throw new MalformedException(remaining() + " bytes follow the end of the message");
+        }
+        return item;
+    }
+
+    /** Says where the arrays are that were {@linkplain Encoder#settingAside set aside}. Otherwise they are malformed. */
+    public Decoder fetching(LongFunction<byte[]> keeper) {
+        this.keeper = keeper;
+        return this;
+    }
+
+    public int tag() {
+        if (offset == end) {
+            throw new MalformedException("the message ends too soon");
+        }
+        return buffer[offset++] & 0xFF;
+    }
+
+    public boolean flag() {
+        return below(2) == 1;
+    }
+
+    public long number() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            int next = tag();
+            value |= (long) (next & 0x7F) << shift;
+            if (next < 0x80) {
+                return value;
+            }
+        }
+        throw new MalformedException("a number is longer than ten bytes");
+    }
+
+    /** A number from zero up to, but not including, {@code bound}. */
+    public int below(int bound) {
+        return (int) numberBelow(bound);
+    }
+
+    /** A number that fits an {@code int} and is not negative. */
+    public int count() {
+        return (int) numberBelow(1L << 31);
+    }
+
+    /** A number that is not negative. */
+    public long amount() {
+        long value = number();
+        if (value < 0) {
+            throw new MalformedException("expected an amount, not " + value);
+        }
+        return value;
+    }
+
+    /** One of an enum's constants, by its position. */
+    public <T extends Enum<T>> T choice(T[] constants) {
+        return constants[below(constants.length)];
+    }
+
+    public long name() {
+        return numberBelow(1L << 15) << 48 | numberBelow(1L << 48);
+    }
+
+    public long[] names() {
+        int length = length();
+        long[] names = length == 0 ? NO_NAMES : new long[length];
+        for (int i = 0; i < length; i++) {
+            names[i] = name();
+        }
+        return names;
+    }
+
+    public byte[] bytes() {
+        long announced = amount();
+        if (announced >= Encoder.SET_ASIDE && keeper != null) {
+            return keeper.apply(announced - Encoder.SET_ASIDE);
+        }
+        int length = within(announced);
+        offset += length;
+        return Arrays.copyOfRange(buffer, offset - length, offset);
+    }
+
+    /** As {@link #bytes}, joined to the first {@code shared} bytes of another array. */
+    public byte[] bytesAfter(byte[] start, int shared) {
+        int length = length();
+        byte[] joined = Arrays.copyOf(start, shared + length);
+        System.arraycopy(buffer, offset, joined, shared, length);
+        offset += length;
+        return joined;
+    }
+
+    public String text() {
+        return new String(bytes(), StandardCharsets.UTF_8);
+    }
+
+    public <T> List<T> list(Function<Decoder, T> reader) {
+        int length = length();
+        if (length <= 1) {
+            return length == 0 ? List.of() : List.of(reader.apply(this));
+        }
+        List<T> items = new ArrayList<>(Math.min(length, 1024));
+        for (int i = 0; i < length; i++) {
+            items.add(reader.apply(this));
+        }
+        return items;
+    }
+
+    public <T> @Nullable T optional(Function<Decoder, T> reader) {
+        return flag() ? reader.apply(this) : null;
+    }
+
+    public int remaining() {
+        return end - offset;
+    }
+
+    /** The error for a tag that names nothing. */
+    public static MalformedException unknown(String what, int tag) {
+        return new MalformedException("unknown kind of " + what + ": " + tag);
+    }
+
+    private int length() {
+        return within(count());
+    }
+
+    private int within(long length) {
+        if (length > remaining()) {
+            throw new MalformedException("a length of " + length + " passes the end of the message");
+        }
+        return (int) length;
+    }
+
+    private long numberBelow(long bound) {
+        long value = number();
+        if (value < 0 || value >= bound) {
+            throw new MalformedException("expected a number below " + bound + ", not " + value);
+        }
+        return value;
+    }
+}

@@ -1,0 +1,168 @@
+package dev.vatline.base;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the primitives of every binary format in the project. {@link Decoder} reads them. */
+public final class Encoder {
+    /** The most memory that an encoder holds between uses. */
+    private static final int KEPT_BYTES = 256 << 10;
+
+    private static final int BORROWED_BYTES = 512;
+
+    /** In place of an array's length, this or more says that the array has been set aside. */
+    static final long SET_ASIDE = 1L << 31;
+
+    /** An array that belongs before an offset of the buffer. */
+    private record Borrowed(int offset, byte[] bytes) {}
+
+    private byte[] buffer;
+    private int size;
+    private @Nullable List<Borrowed> borrowed;
+    private int borrowedBytes;
+    private int leastAsideBytes = Integer.MAX_VALUE;
+    private @Nullable ToLongFunction<byte[]> keeper;
+
+    public Encoder() {
+        this(64);
+    }
+
+    public Encoder(int capacityBytes) {
+        buffer = new byte[capacityBytes];
+    }
+
+    /** From now on, {@link #bytes} gives a large array to {@code keeper}, and writes only the number that it returns. */
+    public Encoder settingAside(int leastBytes, ToLongFunction<byte[]> keeper) {
+        this.leastAsideBytes = leastBytes;
+        this.keeper = keeper;
+        return this;
+    }
+
+    /** One byte: the low eight bits of {@code value}. */
+    public Encoder tag(int value) {
+        reserve(1);
+        buffer[size++] = (byte) value;
+        return this;
+    }
+
+    public Encoder flag(boolean value) {
+        return tag(value ? 1 : 0);
+    }
+
+    /** Seven bits a byte, low bits first. A negative number takes ten bytes. */
+    public Encoder number(long value) {
+        reserve(10);
+        byte[] bytes = buffer;
+        int end = size;
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            bytes[end++] = (byte) (rest | 0x80);
+        }
+        bytes[end] = (byte) rest;
+        size = end + 1;
+        return this;
+    }
+
+    /** One of an enum's constants, by its position. An enum that is written this way can only grow at its end. */
+    @SuppressWarnings("EnumOrdinal")
+    public Encoder choice(Enum<?> constant) {
+        return number(constant.ordinal());
+    }
+
+    /** A name or a position: its kernel in the top sixteen bits, and the rest, as two numbers. */
+    public Encoder name(long name) {
+        return number(name >>> 48).number(name & 0xFFFF_FFFF_FFFFL);
+    }
+
+    public Encoder names(long[] names) {
+        number(names.length);
+        for (long name : names) {
+            name(name);
+        }
+        return this;
+    }
+
+    /** The array must not change before {@link #finish}, since a large one is copied only then. */
+    public Encoder bytes(byte[] bytes) {
+        if (bytes.length >= leastAsideBytes && keeper != null) {
+            return number(SET_ASIDE + keeper.applyAsLong(bytes));
+        }
+        number(bytes.length);
+        if (bytes.length < BORROWED_BYTES) {
+            return raw(bytes, 0, bytes.length);
+        }
+        borrowed = borrowed == null ? new ArrayList<>() : borrowed;
+        borrowed.add(new Borrowed(size, bytes));
+        borrowedBytes = Math.addExact(borrowedBytes, bytes.length);
+        return this;
+    }
+
+    public Encoder text(String text) {
+        return bytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Bytes with no length before them. */
+    public Encoder raw(byte[] bytes, int offset, int length) {
+        reserve(length);
+        System.arraycopy(bytes, offset, buffer, size, length);
+        size += length;
+        return this;
+    }
+
+    public <T> Encoder list(Collection<T> items, BiConsumer<T, Encoder> writer) {
+        number(items.size());
+        if (!items.isEmpty()) {
+            for (T item : items) {
+                writer.accept(item, this);
+            }
+        }
+        return this;
+    }
+
+    public <T> Encoder optional(@Nullable T item, BiConsumer<T, Encoder> writer) {
+        flag(item != null);
+        if (item != null) {
+            writer.accept(item, this);
+        }
+        return this;
+    }
+
+    public int size() {
+        return Math.addExact(size, borrowedBytes);
+    }
+
+    /** Returns what was written, and leaves the encoder empty for its next use. */
+    public byte[] finish() {
+        byte[] written = borrowed == null ? Arrays.copyOf(buffer, size) : joinWith(borrowed);
+        size = 0;
+        if (buffer.length > KEPT_BYTES) {
+            buffer = new byte[KEPT_BYTES];
+        }
+        return written;
+    }
+
+    private byte[] joinWith(List<Borrowed> arrays) {
+        ByteBuffer joined = ByteBuffer.allocate(size());
+        int from = 0;
+        for (Borrowed array : arrays) {
+            joined.put(buffer, from, array.offset - from).put(array.bytes);
+            from = array.offset;
+        }
+        borrowed = null;
+        borrowedBytes = 0;
+        return joined.put(buffer, from, size - from).array();
+    }
+
+    private void reserve(int bytes) {
+        if (bytes > buffer.length - size) {
+            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), buffer.length * 2));
+        }
+    }
+}

@@ -1,8 +1,0 @@
-package dev.vatline.kernel.bytes;
-
-/** Bytes that are not what their format requires. */
-public final class MalformedException extends RuntimeException {
-    public MalformedException(String message) {
-        super(message);
-    }
-}

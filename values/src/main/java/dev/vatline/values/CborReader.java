@@ -1,0 +1,272 @@
+package dev.vatline.values;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what a {@link CborWriter} wrote, a token at a time. Any fault in the bytes is a {@link ValueException}. */
+final class CborReader {
+    private static final int UNTIL_BREAK = -1;
+    private static final int[] NO_LEVELS = {};
+    private static final char REPLACEMENT = '\uFFFD';
+
+    private final byte[] bytes;
+    private int offset;
+    private Token token = Token.END;
+
+    /** A whole number, a reference's index, a boolean, or the length of the text or bytes before the offset. */
+    private long argument;
+
+    /** The current number, unless it is whole and fits a long. */
+    private @Nullable Number number;
+
+    /** How many items the innermost list or fields have left, and the same for each level around that but the top. */
+    private int remaining = 1;
+
+    private int[] outer = NO_LEVELS;
+    private int depth;
+
+    CborReader(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    Token token() {
+        return token;
+    }
+
+    Token next() {
+        token = remaining == 0 ? leave() : item();
+        return token;
+    }
+
+    /** Steps over the next item if it is this text, and returns whether it did. */
+    boolean takes(Label label) {
+        byte[] wanted = label.encoded();
+        int end = offset + wanted.length;
+        if (remaining == 0 || end > bytes.length || !Arrays.equals(bytes, offset, end, wanted, 0, wanted.length)) {
+            return false;
+        }
+        offset = end;
+        count();
+        return true;
+    }
+
+    /** Moves to the last token of the current item. */
+    void skip() {
+        if (token == Token.LIST || token == Token.FIELDS) {
+            for (int inside = depth; depth >= inside; ) {
+                next();
+            }
+        }
+    }
+
+    boolean fitsLong() {
+        return number == null || (number instanceof BigInteger whole && whole.bitLength() < Long.SIZE);
+    }
+
+    long longValue() {
+        return number == null ? argument : number.longValue();
+    }
+
+    /** A Long, BigInteger, Float, Double or BigDecimal. */
+    Number number() {
+        return number == null ? Long.valueOf(argument) : number;
+    }
+
+    BigInteger bigInteger() {
+        return number instanceof BigInteger whole ? whole : BigInteger.valueOf(argument);
+    }
+
+    byte[] bytes() {
+        return Arrays.copyOfRange(bytes, offset - (int) argument, offset);
+    }
+
+    String text() {
+        String text = new String(bytes, offset - (int) argument, (int) argument, StandardCharsets.UTF_8);
+        if (text.indexOf(REPLACEMENT) >= 0 && !Arrays.equals(text.getBytes(StandardCharsets.UTF_8), bytes())) {
+            throw Cbor.malformed("a string is not UTF-8");
+        }
+        return text;
+    }
+
+    /** As {@code next} and then {@link #text}, for a name that is likely to come again. Null if the item is not a string. */
+    @Nullable
+    String nextName() {
+        int start = offset;
+        if (next() != Token.TEXT) {
+            return null;
+        }
+        String name = Label.recall(bytes, start, offset);
+        if (name == null) {
+            name = text();
+            Label.keep(name);
+        }
+        return name;
+    }
+
+    private Token item() {
+        int first = nextByte();
+        if (first == Cbor.BREAK && remaining == UNTIL_BREAK) {
+            return leave();
+        }
+        count();
+        number = null;
+        return switch (first & Cbor.MAJOR_BITS) {
+            case Cbor.UNSIGNED, Cbor.NEGATIVE -> whole(first);
+            case Cbor.BYTES -> span(first, Token.BYTES);
+            case Cbor.TEXT -> span(first, Token.TEXT);
+            case Cbor.LIST -> enter(first, Token.LIST);
+            case Cbor.FIELDS -> enter(first, Token.FIELDS);
+            case Cbor.TAG -> tagged(argument(first));
+            default -> simple(first);
+        };
+    }
+
+    private void count() {
+        if (remaining != UNTIL_BREAK) {
+            remaining--;
+        }
+    }
+
+    private Token whole(int first) {
+        long magnitude = argument(first);
+        boolean isNegative = (first & Cbor.MAJOR_BITS) == Cbor.NEGATIVE;
+        if (magnitude < 0) {
+            return big(new BigInteger(Long.toUnsignedString(magnitude)), isNegative);
+        }
+        argument = isNegative ? ~magnitude : magnitude;
+        return Token.WHOLE;
+    }
+
+    private Token big(BigInteger magnitude, boolean isNegative) {
+        number = Cbor.bounded(isNegative ? magnitude.not() : magnitude);
+        return Token.WHOLE;
+    }
+
+    private Token span(int first, Token kind) {
+        argument = argument(first);
+        if (argument < 0 || argument > bytes.length - offset) {
+            throw endsTooSoon();
+        }
+        offset += (int) argument;
+        return kind;
+    }
+
+    private Token enter(int first, Token kind) {
+        if (depth == Cbor.MAX_DEPTH) {
+            throw Cbor.tooDeep();
+        }
+        if (depth > outer.length) {
+            outer = Arrays.copyOf(outer, 2 * depth);
+        }
+        if (depth > 0) {
+            outer[depth - 1] = remaining;
+        }
+        depth++;
+        remaining = UNTIL_BREAK;
+        if ((first & ~Cbor.MAJOR_BITS) != Cbor.INDEFINITE) {
+            long length = argument(first);
+            if (length < 0 || length > Integer.MAX_VALUE / 2) {
+                throw endsTooSoon();
+            }
+            remaining = (int) (kind == Token.FIELDS ? 2 * length : length);
+        }
+        return kind;
+    }
+
+    private Token leave() {
+        if (depth == 0) {
+            throw endsTooSoon();
+        }
+        depth--;
+        remaining = depth == 0 ? 0 : outer[depth - 1];
+        return Token.END;
+    }
+
+    private Token tagged(long tag) {
+        int first = nextByte();
+        if (tag == Cbor.REFERENCE_TAG && (first & Cbor.MAJOR_BITS) == Cbor.UNSIGNED) {
+            argument = argument(first);
+            return Token.REFERENCE;
+        } else if (tag == Cbor.SETTLED_NULL_TAG && first == Cbor.NULL) {
+            return Token.SETTLED_NULL;
+        } else if (tag == Cbor.DECIMAL_TAG && first == (Cbor.LIST | 2)) {
+            BigInteger exponent = partOfDecimal();
+            // Any scale that is cut short here is beyond the limit.
+            int scale = exponent.bitLength() < Short.SIZE ? -exponent.intValue() : Integer.MAX_VALUE;
+            number = Cbor.bounded(new BigDecimal(partOfDecimal(), scale));
+            return Token.FRACTION;
+        }
+        return big(tag, first);
+    }
+
+    private Token big(long tag, int first) {
+        if ((tag != Cbor.BIG_UNSIGNED_TAG && tag != Cbor.BIG_NEGATIVE_TAG) || (first & Cbor.MAJOR_BITS) != Cbor.BYTES) {
+            throw Cbor.malformed("tag " + tag + " is unknown, or on the wrong kind of item");
+        }
+        span(first, Token.BYTES);
+        return big(new BigInteger(1, bytes()), tag == Cbor.BIG_NEGATIVE_TAG);
+    }
+
+    private BigInteger partOfDecimal() {
+        int first = nextByte();
+        number = null;
+        switch (first & Cbor.MAJOR_BITS) {
+            case Cbor.UNSIGNED, Cbor.NEGATIVE -> whole(first);
+            case Cbor.TAG -> big(argument(first), nextByte());
+            default -> throw Cbor.malformed("a decimal is not two whole numbers");
+        }
+        return bigInteger();
+    }
+
+    private Token simple(int first) {
+        return switch (first) {
+            case Cbor.NULL -> Token.NULL;
+            case Cbor.FALSE, Cbor.TRUE -> {
+                argument = first == Cbor.TRUE ? 1 : 0;
+                yield Token.BOOLEAN;
+            }
+            case Cbor.FLOAT -> {
+                number = Float.intBitsToFloat((int) argument(first));
+                yield Token.FRACTION;
+            }
+            case Cbor.DOUBLE -> {
+                number = Double.longBitsToDouble(argument(first));
+                yield Token.FRACTION;
+            }
+            default -> throw unknown(first);
+        };
+    }
+
+    /** What an item's head says, as an unsigned number. */
+    private long argument(int first) {
+        int small = first & ~Cbor.MAJOR_BITS;
+        if (small < Cbor.ONE_BYTE) {
+            return small;
+        } else if (small > Cbor.ONE_BYTE + 3) {
+            throw unknown(first);
+        }
+        long value = 0;
+        for (int length = 1 << (small - Cbor.ONE_BYTE); length > 0; length--) {
+            value = value << Byte.SIZE | nextByte();
+        }
+        return value;
+    }
+
+    private int nextByte() {
+        if (offset == bytes.length) {
+            throw endsTooSoon();
+        }
+        return bytes[offset++] & 0xFF;
+    }
+
+    private static ValueException unknown(int first) {
+        return Cbor.malformed("no item starts with the byte " + first);
+    }
+
+    private static ValueException endsTooSoon() {
+        return Cbor.malformed("the value ends too soon");
+    }
+}

@@ -1,0 +1,127 @@
+package dev.vatline.values;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.base.Names;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.lang.ref.Reference;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A handle, and the shape of what it leads to. It is a promise itself, and it is what stands behind a proxy. */
+final class NamedPromise<T extends @Nullable Object> implements Promise<T>, InvocationHandler {
+    private final Handle handle;
+    private final Shape value;
+
+    NamedPromise(Handle handle, Shape value) {
+        this.handle = handle;
+        this.value = value;
+    }
+
+    static @Nullable Handle send(Handle target, String method, List<?> arguments, boolean hasResult) {
+        Scope scope = target.scope();
+        try {
+            Value message = Values.message(method, arguments, scope);
+            if (hasResult) {
+                return scope.call(target, message);
+            }
+            scope.tell(target, message);
+            return null;
+        } finally {
+            // A client releases a name when its handle is collected, which must not come before the send.
+            Reference.reachabilityFence(arguments);
+        }
+    }
+
+    Handle handle() {
+        return handle;
+    }
+
+    @Override
+    public boolean isSettled() {
+        return outcome() != null;
+    }
+
+    @Override
+    @SuppressWarnings({"unchecked", "NullAway"}) // The value is null only when T allows it.
+    public T get() {
+        try {
+            return (T)
+                    switch (outcome()) {
+                        case null -> throw new IllegalStateException(this + " has not settled: wait for it first");
+                        case Outcome.Failure failure -> throw Outcomes.toFailure(failure);
+                        case Outcome.Data(Value data) -> Values.decode(data, value, handle.scope());
+                        case Outcome.Reference(long name) ->
+                            reference(handle.scope().handle(name));
+                    };
+        } finally {
+            Reference.reachabilityFence(handle);
+        }
+    }
+
+    @Override
+    public Optional<Failure> failure() {
+        return outcome() instanceof Outcome.Failure failure
+                ? Optional.of(Outcomes.toFailure(failure))
+                : Optional.empty();
+    }
+
+    @Override
+    public <R extends Remote> R as(Class<R> type) {
+        return References.proxy(handle, type);
+    }
+
+    @Override
+    public @Nullable Object invoke(Object proxy, Method method, @Nullable Object @Nullable [] arguments) {
+        List<?> list = arguments == null ? List.of() : Arrays.asList(arguments);
+        if (method.getDeclaringClass() == Object.class) {
+            return switch (method.getName()) {
+                case "equals" -> equals(list.getFirst());
+                case "hashCode" -> hashCode();
+                default -> value.describe() + " " + handle.show();
+            };
+        }
+        RemoteMethod remote = RemoteType.of(((Shape.RemoteOf) value).type()).method(method);
+        Handle result = send(handle, remote.name(), list, remote.hasResult());
+        return result == null ? null : remote.result(result);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        Handle theirs = References.handleOf(other);
+        return theirs == null
+                ? other != null && handle.scope().isExportedAs(other, handle.name())
+                : theirs.name() == handle.name();
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(handle.name());
+    }
+
+    @Override
+    public String toString() {
+        return "promise " + handle.show();
+    }
+
+    private @Nullable Outcome outcome() {
+        return Names.isPromise(handle.name()) ? handle.scope().outcome(handle) : new Outcome.Reference(handle.name());
+    }
+
+    private @Nullable Object reference(Handle object) {
+        if (value instanceof Shape.RemoteOf remote) {
+            return remote.proxy(object);
+        } else if (value == Scalar.ANY) {
+            return new NamedPromise<>(object, value);
+        } else if (value == Scalar.VOID) {
+            return null;
+        }
+        throw ValueException.wrongType("expected " + value.describe() + ", but got a reference");
+    }
+}

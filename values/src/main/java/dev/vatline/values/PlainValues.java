@@ -1,0 +1,60 @@
+package dev.vatline.values;
+
+import dev.vatline.base.Names;
+import dev.vatline.wire.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Reads values without their types or their holder, to show them to an operator. */
+public final class PlainValues {
+    private PlainValues() {}
+
+    /** Maps, lists, strings, numbers and booleans. A reference is a map from {@code $reference} to its name. */
+    public static @Nullable Object of(Value value) {
+        return value.bytes().length == 0 ? null : ValueReader.read(value, PlainValues::item);
+    }
+
+    /** The first string in a list, which is a message's method or a saved object's class. Only its start is needed. */
+    public static String label(byte[] start) {
+        try {
+            return ValueReader.read(new Value(start, Value.EMPTY.references()), in -> {
+                in.startList();
+                while (in.nextItem()) {
+                    if (in.token() == Token.TEXT) {
+                        return in.text();
+                    }
+                }
+                return "?";
+            });
+        } catch (ValueException _) {
+            return "?";
+        }
+    }
+
+    private static @Nullable Object item(ValueReader in) {
+        if (in.isReference()) {
+            return Map.of("$reference", Names.show(in.name()));
+        }
+        return switch (in.token()) {
+            case LIST -> {
+                List<@Nullable Object> items = new ArrayList<>();
+                while (in.nextItem()) {
+                    items.add(item(in));
+                }
+                yield items;
+            }
+            case FIELDS -> {
+                Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+                for (String name = in.nextField(); name != null; name = in.nextField()) {
+                    fields.put(name, item(in));
+                }
+                yield fields;
+            }
+            case NULL, SETTLED_NULL -> null;
+            default -> in.value(Scalar.ANY);
+        };
+    }
+}

@@ -1,0 +1,126 @@
+package dev.vatline.values;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A method or a constructor that a message can name. */
+public final class RemoteMethod {
+    private final String name;
+    private final String label;
+    private final List<Shape> parameters = new ArrayList<>();
+    private final @Nullable Shape result;
+    private final Executable executable;
+
+    /** Made on first use, since a caller never needs it. */
+    private volatile @Nullable MethodHandle invoker;
+
+    RemoteMethod(Executable executable, Map<Type, Shape> bindings) {
+        this.executable = executable;
+        String owner = executable.getDeclaringClass().getSimpleName();
+        name = SavedNames.of(executable, executable.getName());
+        label = executable instanceof Method ? owner + "." + executable.getName() : "new " + owner;
+        try {
+            for (Type parameter : executable.getGenericParameterTypes()) {
+                parameters.add(Shapes.of(parameter, bindings));
+            }
+            result = executable instanceof Method method ? resultOf(method, bindings) : null;
+        } catch (ValueException error) {
+            throw error.in(label);
+        }
+    }
+
+    public static RemoteMethod of(Constructor<?> constructor) {
+        return new RemoteMethod(constructor, Map.of());
+    }
+
+    /** The name in messages. */
+    public String name() {
+        return name;
+    }
+
+    /** The name in the source. */
+    public String javaName() {
+        return executable.getName();
+    }
+
+    /** The name for people. */
+    public String label() {
+        return label;
+    }
+
+    public List<Shape> parameters() {
+        return parameters;
+    }
+
+    public boolean hasResult() {
+        return result != null;
+    }
+
+    /** What the caller gets, given the handle of the result. */
+    public Object result(Handle handle) {
+        return switch (Objects.requireNonNull(result)) {
+            case Shape.RemoteOf remote -> remote.proxy(handle);
+            case Shape.PromiseOf(Shape value) -> new NamedPromise<>(handle, value);
+            default -> throw new AssertionError(result);
+        };
+    }
+
+    /** Reads the rest of a list as the arguments. Optional ones at the end may be left out. */
+    public @Nullable Object[] readArguments(ValueReader in) {
+        @Nullable Object[] arguments = new Object[parameters.size()];
+        boolean more = in.nextItem();
+        for (int i = 0; i < arguments.length; i++) {
+            Shape shape = parameters.get(i);
+            if (!more && !(shape instanceof Shape.OptionalOf)) {
+                throw wrongCount(String.valueOf(i));
+            }
+            try {
+                arguments[i] = more ? in.value(shape) : shape.ofAbsent();
+            } catch (ValueException error) {
+                throw error.in("argument " + (i + 1) + " of " + label);
+            }
+            more = more && in.nextItem();
+        }
+        if (more) {
+            throw wrongCount("more");
+        }
+        return arguments;
+    }
+
+    /** Runs it, and throws what it throws. A constructor has no receiver. */
+    public @Nullable Object invoke(@Nullable Object receiver, @Nullable Object[] arguments) {
+        MethodHandle handle = invoker;
+        if (handle == null) {
+            handle = Invokers.of(executable);
+            invoker = handle;
+        }
+        return Invokers.invoke(handle, receiver, arguments);
+    }
+
+    private ValueException wrongCount(String got) {
+        return ValueException.wrongType(label + " takes "
+                + parameters.stream().map(Shape::describe).collect(Collectors.joining(", ", "(", ")")) + ", but got "
+                + got + " arguments");
+    }
+
+    private static @Nullable Shape resultOf(Method method, Map<Type, Shape> bindings) {
+        if (method.getReturnType() == void.class) {
+            return null;
+        }
+        Shape shape = Shapes.of(method.getGenericReturnType(), bindings);
+        if (shape instanceof Shape.PromiseOf || shape instanceof Shape.RemoteOf) {
+            return shape;
+        }
+        throw ValueException.unsupported(
+                "a call cannot wait, so it must return Promise<" + shape.describe() + ">, a remote interface or void");
+    }
+}

@@ -1,0 +1,163 @@
+package dev.vatline.values;
+
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Proxy;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The methods of an interface that is called by message: a remote one, or an object's steps. */
+public final class RemoteType {
+    /** A message that has been read. */
+    public record Call(RemoteMethod method, @Nullable Object[] arguments) {}
+
+    private static final ClassValue<RemoteType> TYPES = new ClassValue<>() {
+        @Override
+        protected RemoteType computeValue(Class<?> type) {
+            return new RemoteType(type);
+        }
+    };
+
+    private static final ClassValue<List<Class<?>>> IMPLEMENTED = new ClassValue<>() {
+        @Override
+        protected List<Class<?>> computeValue(Class<?> type) {
+            Set<Class<?>> all = new LinkedHashSet<>();
+            for (Class<?> level = type; level != null; level = level.getSuperclass()) {
+                Arrays.stream(level.getInterfaces()).filter(Shapes::isRemote).forEach(all::add);
+            }
+            return all.stream()
+                    .filter(one -> all.stream().noneMatch(other -> other != one && one.isAssignableFrom(other)))
+                    .toList();
+        }
+    };
+
+    private final Class<?> type;
+    private final Class<?>[] interfaces;
+    private final Map<String, RemoteMethod> bySavedName = new HashMap<>();
+    private final Map<String, RemoteMethod> byJavaName = new HashMap<>();
+
+    private RemoteType(Class<?> type) {
+        this.type = type;
+        this.interfaces = new Class<?>[] {type};
+        Map<Type, Shape> bindings = new HashMap<>();
+        bindParents(type, bindings);
+        Map<String, Method> seen = new HashMap<>();
+        for (Method method : type.getMethods()) {
+            if (Modifier.isStatic(method.getModifiers()) || method.isSynthetic()) {
+                continue;
+            }
+            Method twin = seen.put(method.getName(), method);
+            if (twin != null && Arrays.equals(twin.getParameterTypes(), method.getParameterTypes())) {
+                continue;
+            }
+            RemoteMethod remote = new RemoteMethod(method, bindings);
+            if (twin != null || bySavedName.put(remote.name(), remote) != null) {
+                throw ValueException.unsupported(
+                        type.getSimpleName() + " has two methods named " + remote.name() + ": rename one");
+            }
+            byJavaName.put(method.getName(), remote);
+        }
+    }
+
+    /** Throws a {@link ValueException} if a method cannot be called by message. */
+    public static RemoteType of(Class<?> type) {
+        return TYPES.get(type);
+    }
+
+    /** The one remote interface of a class. */
+    public static RemoteType exportedBy(Class<?> implementation) {
+        List<Class<?>> choices = implementedBy(implementation);
+        if (choices.size() != 1) {
+            String problem = choices.isEmpty()
+                    ? " implements no interface that extends Remote"
+                    : " implements several remote interfaces: choose one with export(type, object)";
+            throw ValueException.unsupported(implementation.getSimpleName() + problem);
+        }
+        return of(choices.getFirst());
+    }
+
+    /** A class's remote interfaces, without those that another of them extends. */
+    public static List<Class<?>> implementedBy(Class<?> implementation) {
+        return IMPLEMENTED.get(implementation);
+    }
+
+    public Class<?> type() {
+        return type;
+    }
+
+    /** By the names in messages. */
+    public Map<String, RemoteMethod> methods() {
+        return new TreeMap<>(bySavedName);
+    }
+
+    public RemoteMethod method(Method method) {
+        return Objects.requireNonNull(byJavaName.get(method.getName()));
+    }
+
+    public Object proxy(InvocationHandler handler) {
+        return Proxy.newProxyInstance(type.getClassLoader(), interfaces, handler);
+    }
+
+    /** Throws a {@link ValueException} if the message is no call that this interface has. */
+    public Call read(Value message, Scope scope) {
+        return ValueReader.read(message, scope, in -> {
+            in.startList();
+            return read(in);
+        });
+    }
+
+    /** Reads the rest of a list as a method's name and its arguments. */
+    public Call read(ValueReader in) {
+        String name = in.nextName();
+        RemoteMethod method = bySavedName.get(name);
+        if (method == null) {
+            throw new ValueException(
+                    ValueException.Kind.UNKNOWN_METHOD,
+                    type.getSimpleName() + " has no method " + Values.quote(name) + "; it has "
+                            + methods().keySet());
+        }
+        return new Call(method, method.readArguments(in));
+    }
+
+    /** Delivers a message to an object that is not durable. Whatever goes wrong is in the outcome. */
+    public Outcome dispatch(Object target, Value message, Scope scope) {
+        Call call;
+        try {
+            call = read(message, scope);
+        } catch (RuntimeException error) {
+            return Outcomes.notRun(error, scope.origin());
+        }
+        try {
+            return Outcomes.of(call.method().invoke(target, call.arguments()), scope);
+        } catch (Throwable error) {
+            return Outcomes.threw(error, scope.origin() + ", " + call.method().label());
+        }
+    }
+
+    private static void bindParents(Class<?> type, Map<Type, Shape> bindings) {
+        for (Type parent : type.getGenericInterfaces()) {
+            if (parent instanceof ParameterizedType generic) {
+                Class<?> raw = (Class<?>) generic.getRawType();
+                List<Shape> arguments = Arrays.stream(generic.getActualTypeArguments())
+                        .map(argument -> Shapes.resolve(argument, bindings))
+                        .toList();
+                bindings.putAll(Shapes.bind(raw, arguments));
+                bindParents(raw, bindings);
+            } else {
+                bindParents((Class<?>) parent, bindings);
+            }
+        }
+    }
+}

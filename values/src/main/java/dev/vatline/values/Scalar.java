@@ -1,0 +1,216 @@
+package dev.vatline.values;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.base.Names;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The shapes that have no parts. Times and UUIDs are written in their standard text forms. */
+public enum Scalar implements Shape {
+    BOOLEAN(Boolean.class),
+    BYTE(Byte.class),
+    SHORT(Short.class),
+    INT(Integer.class),
+    LONG(Long.class),
+    BIG_INTEGER(BigInteger.class),
+    BIG_DECIMAL(BigDecimal.class),
+    FLOAT(Float.class),
+    DOUBLE(Double.class),
+    CHAR(Character.class),
+    STRING(String.class),
+    BYTES(byte[].class),
+    UNIQUE_ID(UUID.class),
+    INSTANT(Instant.class),
+    DURATION(Duration.class),
+    PERIOD(Period.class),
+    DATE(LocalDate.class),
+    TIME(LocalTime.class),
+    DATE_TIME(LocalDateTime.class),
+    OFFSET_TIME(OffsetTime.class),
+    OFFSET_DATE_TIME(OffsetDateTime.class),
+    ZONED_DATE_TIME(ZonedDateTime.class),
+    YEAR(Year.class),
+    YEAR_MONTH(YearMonth.class),
+    MONTH_DAY(MonthDay.class),
+    ZONE(ZoneId.class),
+    ZONE_OFFSET(ZoneOffset.class),
+    FAILURE(Failure.class),
+    /** Whatever is there is ignored. */
+    VOID(Void.class),
+    /** Plain data: maps, lists, strings, numbers, bytes, resolvers, and promises for the references. */
+    ANY(Object.class);
+
+    private static final int LONGEST_TEXT_FORM_CHARS = 200;
+
+    private final Class<?> type;
+
+    Scalar(Class<?> type) {
+        this.type = type;
+    }
+
+    Class<?> type() {
+        return type;
+    }
+
+    @Override
+    public String describe() {
+        return type.getSimpleName();
+    }
+
+    @Override
+    public @Nullable Object read(ValueReader in) {
+        return switch (this) {
+            case BOOLEAN -> {
+                in.expect(Token.BOOLEAN, "a boolean");
+                yield in.cbor().longValue() == 1;
+            }
+            case BYTE, SHORT, INT, LONG -> narrow(whole(in));
+            case BIG_INTEGER -> {
+                in.expect(Token.WHOLE, "a whole number");
+                yield in.cbor().bigInteger();
+            }
+            case BIG_DECIMAL -> decimal(number(in));
+            case FLOAT -> Float.valueOf(number(in).floatValue());
+            case DOUBLE -> Double.valueOf(number(in).doubleValue());
+            case STRING -> in.text();
+            case BYTES -> bytes(in);
+            case FAILURE ->
+                ((FailureValue) Objects.requireNonNull(
+                                Shapes.of(FailureValue.class).read(in)))
+                        .toFailure();
+            case VOID -> {
+                in.skip();
+                yield null;
+            }
+            case ANY -> plain(in);
+            default -> parse(in.text());
+        };
+    }
+
+    private Object parse(String text) {
+        try {
+            if (text.length() > LONGEST_TEXT_FORM_CHARS || (this == CHAR && text.length() != 1)) {
+                throw new IllegalArgumentException("wrong length");
+            }
+            return switch (this) {
+                case CHAR -> text.charAt(0);
+                case UNIQUE_ID -> UUID.fromString(text);
+                case INSTANT -> Instant.parse(text);
+                case DURATION -> Duration.parse(text);
+                case PERIOD -> Period.parse(text);
+                case DATE -> LocalDate.parse(text);
+                case TIME -> LocalTime.parse(text);
+                case DATE_TIME -> LocalDateTime.parse(text);
+                case OFFSET_TIME -> OffsetTime.parse(text);
+                case OFFSET_DATE_TIME -> OffsetDateTime.parse(text);
+                case ZONED_DATE_TIME -> ZonedDateTime.parse(text);
+                case YEAR -> Year.of(Integer.parseInt(text));
+                case YEAR_MONTH -> {
+                    int dash = text.lastIndexOf('-');
+                    yield YearMonth.of(
+                            Integer.parseInt(text.substring(0, Math.max(dash, 0))),
+                            Integer.parseInt(text.substring(dash + 1)));
+                }
+                case MONTH_DAY -> MonthDay.parse(text);
+                case ZONE -> ZoneId.of(text);
+                case ZONE_OFFSET -> ZoneOffset.of(text);
+                default -> throw new AssertionError(this);
+            };
+        } catch (DateTimeException | IllegalArgumentException error) {
+            throw ValueException.wrongType("expected " + describe() + ", but got the text " + Values.quote(text));
+        }
+    }
+
+    private long whole(ValueReader in) {
+        in.expect(Token.WHOLE, "a whole number");
+        if (!in.cbor().fitsLong()) {
+            throw doesNotFit();
+        }
+        return in.cbor().longValue();
+    }
+
+    /** A number as this shape, which is one of the four primitive whole numbers. */
+    public Object narrow(long number) {
+        Number narrowed = switch (this) {
+            case BYTE -> Byte.valueOf((byte) number);
+            case SHORT -> Short.valueOf((short) number);
+            case INT -> Integer.valueOf((int) number);
+            default -> Long.valueOf(number);
+        };
+        if (narrowed.longValue() != number) {
+            throw doesNotFit();
+        }
+        return narrowed;
+    }
+
+    private ValueException doesNotFit() {
+        return ValueException.wrongType("the number does not fit in " + describe());
+    }
+
+    private static Number number(ValueReader in) {
+        if (in.token() != Token.WHOLE) {
+            in.expect(Token.FRACTION, "a number");
+        }
+        return in.cbor().number();
+    }
+
+    private static BigDecimal decimal(Number number) {
+        return switch (number) {
+            case BigDecimal decimal -> decimal;
+            case BigInteger whole -> new BigDecimal(whole);
+            case Long whole -> BigDecimal.valueOf(whole);
+            default -> throw ValueException.wrongType("expected an exact decimal, but got a floating-point number");
+        };
+    }
+
+    private static byte[] bytes(ValueReader in) {
+        if (in.token() != Token.TEXT) {
+            in.expect(Token.BYTES, "bytes");
+            return in.cbor().bytes();
+        }
+        try {
+            return Base64.getDecoder().decode(in.text());
+        } catch (IllegalArgumentException error) {
+            throw ValueException.wrongType("expected bytes, but got a string that is not Base64");
+        }
+    }
+
+    private static @Nullable Object plain(ValueReader in) {
+        if (in.isReference()) {
+            return Names.kind(in.name()) == Names.Kind.RESOLVER
+                    ? new NamedResolver<>(in.handle())
+                    : new NamedPromise<>(in.handle(), ANY);
+        }
+        return switch (in.token()) {
+            case NULL, SETTLED_NULL -> Promise.done();
+            case BOOLEAN -> BOOLEAN.read(in);
+            case WHOLE, FRACTION -> number(in);
+            case TEXT -> in.text();
+            case LIST -> new ItemsShape(List.class, ANY).read(in);
+            case FIELDS -> new MapShape(Map.class, STRING, ANY).read(in);
+            default -> bytes(in);
+        };
+    }
+}

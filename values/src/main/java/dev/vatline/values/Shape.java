@@ -1,0 +1,136 @@
+package dev.vatline.values;
+
+import dev.vatline.api.Remote;
+import dev.vatline.api.spi.Ready;
+import dev.vatline.base.Names;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A declared type that values can be read as. {@link Shapes} finds the shape of a Java type. */
+public sealed interface Shape
+        permits Scalar,
+                Shape.Primitive,
+                Shape.OptionalOf,
+                Shape.RemoteOf,
+                Shape.PromiseOf,
+                Shape.ResolverOf,
+                ItemsShape,
+                MapShape,
+                EnumShape,
+                RecordShape,
+                SealedShape {
+    /** Reads the current item, which is not a bare null. */
+    @Nullable
+    Object read(ValueReader in);
+
+    /** The type as a program declares it. */
+    String describe();
+
+    /** What a null is read as. */
+    default @Nullable Object ofNull() {
+        return null;
+    }
+
+    /** What a field has when it was saved by a version that did not have it. */
+    default @Nullable Object ofAbsent() {
+        return ofNull();
+    }
+
+    /** A scalar that cannot be null. */
+    record Primitive(Scalar scalar, Class<?> type, Object zero) implements Shape {
+        @Override
+        public @Nullable Object read(ValueReader in) {
+            return scalar.read(in);
+        }
+
+        @Override
+        public String describe() {
+            return type.getName();
+        }
+
+        @Override
+        public Object ofNull() {
+            throw ValueException.wrongType("expected " + describe() + ", but got null");
+        }
+
+        @Override
+        public Object ofAbsent() {
+            return zero;
+        }
+    }
+
+    /** Written as its content or as null, so a field can become optional in an upgrade. */
+    record OptionalOf(Shape content) implements Shape {
+        @Override
+        public Object read(ValueReader in) {
+            return Optional.ofNullable(content.read(in));
+        }
+
+        @Override
+        public String describe() {
+            return "Optional<" + content.describe() + ">";
+        }
+
+        @Override
+        public Object ofNull() {
+            return Optional.empty();
+        }
+    }
+
+    /** A reference to an object, or a promise for one. */
+    record RemoteOf(Class<?> type) implements Shape {
+        @Override
+        public Object read(ValueReader in) {
+            if (!in.isReference() || Names.kind(in.name()) == Names.Kind.RESOLVER) {
+                throw in.mismatch("a reference to " + describe());
+            }
+            return proxy(in.handle());
+        }
+
+        Object proxy(Handle handle) {
+            return type == Remote.class
+                    ? new NamedPromise<>(handle, this)
+                    : RemoteType.of(type).proxy(new NamedPromise<>(handle, this));
+        }
+
+        @Override
+        public String describe() {
+            return type.getSimpleName();
+        }
+    }
+
+    /** A promise. One that never had a name is written as its value. */
+    record PromiseOf(Shape value) implements Shape {
+        @Override
+        public Object read(ValueReader in) {
+            if (in.isNull()) {
+                return new Ready.Fulfilled<>(value.ofNull());
+            }
+            if (in.isReference() && !(value instanceof ResolverOf && !Names.isPromise(in.name()))) {
+                return new NamedPromise<>(in.handle(), value);
+            }
+            return new Ready.Fulfilled<>(value.read(in));
+        }
+
+        @Override
+        public String describe() {
+            return "Promise<" + value.describe() + ">";
+        }
+    }
+
+    /** A resolver. */
+    record ResolverOf(Shape value) implements Shape {
+        @Override
+        public Object read(ValueReader in) {
+            if (!in.isReference() || Names.kind(in.name()) != Names.Kind.RESOLVER) {
+                throw in.mismatch("a resolver");
+            }
+            return new NamedResolver<>(in.handle());
+        }
+
+        @Override
+        public String describe() {
+            return "Resolver<" + value.describe() + ">";
+        }
+    }
+}

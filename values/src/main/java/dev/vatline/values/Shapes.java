@@ -1,0 +1,149 @@
+package dev.vatline.values;
+
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.lang.reflect.WildcardType;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Finds the shape of a declared type, or says why it is not a value. */
+public final class Shapes {
+    private static final Map<Class<?>, Shape> FIXED = fixed();
+
+    private static final ClassValue<Shape> OF_CLASS = new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+            return resolve(type, List.of());
+        }
+    };
+
+    private Shapes() {}
+
+    /** The shape of a type, all of whose parts have been checked. Callers keep it. */
+    public static Shape of(Type type) {
+        return of(type, Map.of());
+    }
+
+    static Shape of(Type type, Map<Type, Shape> bindings) {
+        Shape shape = resolve(type, bindings);
+        checkParts(shape, new HashSet<>());
+        return shape;
+    }
+
+    static Shape resolve(Type type, Map<Type, Shape> bindings) {
+        return switch (type) {
+            case Class<?> plain -> FIXED.containsKey(plain) ? FIXED.get(plain) : OF_CLASS.get(plain);
+            case ParameterizedType generic
+            when isRemote((Class<?>) generic.getRawType()) -> new Shape.RemoteOf((Class<?>) generic.getRawType());
+            case ParameterizedType generic ->
+                resolve(
+                        (Class<?>) generic.getRawType(),
+                        Arrays.stream(generic.getActualTypeArguments())
+                                .map(argument -> resolve(argument, bindings))
+                                .toList());
+            case WildcardType wildcard -> resolve(wildcard.getUpperBounds()[0], bindings);
+            default -> {
+                Shape bound = bindings.get(type);
+                if (bound == null) {
+                    throw ValueException.unsupported(
+                            "the type " + type.getTypeName() + " is not known at run time: declare a concrete one");
+                }
+                yield bound;
+            }
+        };
+    }
+
+    static boolean isRemote(Class<?> type) {
+        return type.isInterface() && Remote.class.isAssignableFrom(type) && !Promise.class.isAssignableFrom(type);
+    }
+
+    static ValueException notAValue(Class<?> type) {
+        String advice = Remote.class.isAssignableFrom(type) || Durable.class.isAssignableFrom(type)
+                ? "refer to an object by its remote interface"
+                : "use a record, an enum, a collection, a remote interface or a simple type";
+        return ValueException.unsupported(type.getName() + " is not a value: " + advice);
+    }
+
+    private static Shape resolve(Class<?> type, List<Shape> arguments) {
+        Shape first = arguments.isEmpty() ? Scalar.ANY : arguments.getFirst();
+        if (type == Promise.class) {
+            if (first instanceof Shape.PromiseOf) {
+                throw ValueException.unsupported("a promise's value cannot be a promise");
+            }
+            return new Shape.PromiseOf(first);
+        } else if (type == Resolver.class) {
+            return new Shape.ResolverOf(first);
+        } else if (type == Optional.class) {
+            if (first instanceof Shape.OptionalOf) {
+                throw ValueException.unsupported("an Optional cannot hold an Optional");
+            }
+            return new Shape.OptionalOf(first);
+        } else if (isRemote(type)) {
+            return new Shape.RemoteOf(type);
+        } else if (Remote.class.isAssignableFrom(type)) {
+            throw notAValue(type);
+        } else if (type.isArray()) {
+            return new ItemsShape(type, resolve(type.componentType(), Map.of()));
+        } else if (ItemsShape.covers(type, first)) {
+            return new ItemsShape(type, first);
+        } else if (MapShape.covers(type, first)) {
+            Shape value = arguments.isEmpty() ? Scalar.ANY : arguments.getLast();
+            return new MapShape(type, first, value);
+        } else if (type.isEnum()) {
+            return EnumShape.of(type);
+        } else if (type.isRecord()) {
+            return new RecordShape(type, bind(type, arguments));
+        } else if (type.isInterface() && type.isSealed()) {
+            return SealedShape.of(type, bind(type, arguments));
+        }
+        throw notAValue(type);
+    }
+
+    static Map<Type, Shape> bind(Class<?> type, List<Shape> arguments) {
+        Map<Type, Shape> bindings = new HashMap<>();
+        Type[] variables = type.getTypeParameters();
+        for (int i = 0; i < variables.length; i++) {
+            bindings.put(variables[i], i < arguments.size() ? arguments.get(i) : Scalar.ANY);
+        }
+        return bindings;
+    }
+
+    private static void checkParts(Shape shape, Set<Class<?>> seen) {
+        Collection<Shape> parts = switch (shape) {
+            case Scalar _, Shape.Primitive _, Shape.RemoteOf _, EnumShape _ -> List.of();
+            case Shape.OptionalOf(Shape content) -> List.of(content);
+            case Shape.PromiseOf(Shape value) -> List.of(value);
+            case Shape.ResolverOf(Shape value) -> List.of(value);
+            case ItemsShape items -> List.of(items.item());
+            case MapShape map -> List.of(map.key(), map.value());
+            case RecordShape record -> seen.add(record.type()) ? record.components() : List.of();
+            case SealedShape sealed -> sealed.cases().values();
+        };
+        parts.forEach(part -> checkParts(part, seen));
+    }
+
+    private static Map<Class<?>, Shape> fixed() {
+        Map<Class<?>, Shape> shapes = new HashMap<>();
+        for (Scalar scalar : Scalar.values()) {
+            shapes.put(scalar.type(), scalar);
+            Class<?> primitive = MethodType.methodType(scalar.type()).unwrap().returnType();
+            if (primitive.isPrimitive() && scalar != Scalar.VOID) {
+                Object zero = Array.get(Array.newInstance(primitive, 1), 0);
+                shapes.put(primitive, new Shape.Primitive(scalar, primitive, zero));
+            }
+        }
+        return shapes;
+    }
+}

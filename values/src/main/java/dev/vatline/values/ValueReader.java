@@ -1,0 +1,150 @@
+package dev.vatline.values;
+
+import dev.vatline.wire.Value;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one value. It stands on the first token of the item that is read next. */
+public final class ValueReader {
+    private final CborReader in;
+    private final long[] references;
+    private final @Nullable Scope scope;
+    private int items;
+
+    private ValueReader(CborReader in, long[] references, @Nullable Scope scope) {
+        this.in = in;
+        this.references = references;
+        this.scope = scope;
+    }
+
+    /** What {@code content} reads from a value. Any fault in the bytes is a {@link ValueException}. */
+    public static <T extends @Nullable Object> T read(
+            Value value, @Nullable Scope scope, Function<ValueReader, T> content) {
+        ValueReader reader = new ValueReader(new CborReader(value.bytes()), value.references(), scope);
+        reader.in.next();
+        return content.apply(reader);
+    }
+
+    /** As above, for content that asks for no handle. */
+    static <T extends @Nullable Object> T read(Value value, Function<ValueReader, T> content) {
+        return read(value, null, content);
+    }
+
+    /** Reads the current item. */
+    public @Nullable Object value(Shape shape) {
+        count();
+        return token() == Token.NULL ? shape.ofNull() : shape.read(this);
+    }
+
+    /** Moves to the next item of a list, and reads it. */
+    public @Nullable Object nextValue(Shape shape) {
+        if (!nextItem()) {
+            throw ValueException.wrongType("expected " + shape.describe() + ", but the list ends");
+        }
+        return value(shape);
+    }
+
+    /** Moves to the next item of a list, and reads it as the name of a class or a method. */
+    public String nextName() {
+        String name = in.nextName();
+        if (name == null) {
+            throw mismatch("a string");
+        }
+        return name;
+    }
+
+    public void startList() {
+        expect(Token.LIST, "a list");
+    }
+
+    /** Moves to the next item of a list, unless it has ended. */
+    public boolean nextItem() {
+        return in.next() != Token.END;
+    }
+
+    public void startFields() {
+        expect(Token.FIELDS, "fields");
+    }
+
+    /** Moves to the next field's value and returns its name, or null after the last. */
+    public @Nullable String nextField() {
+        return in.next() == Token.END ? null : valueOf(text());
+    }
+
+    /** As above, and quicker if the field is the likely one. */
+    public @Nullable String nextField(@Nullable Label likely) {
+        return likely != null && in.takes(likely) ? valueOf(likely.text()) : nextField();
+    }
+
+    private String valueOf(String field) {
+        if (in.next() == Token.END) {
+            throw Cbor.malformed("a field has no value");
+        }
+        return field;
+    }
+
+    /** What stands for an item that is not there. */
+    @Nullable
+    Object absent(Shape shape) {
+        count();
+        return shape.ofAbsent();
+    }
+
+    private void count() {
+        if (++items > Cbor.MAX_ITEMS) {
+            throw Cbor.tooManyItems();
+        }
+    }
+
+    void skip() {
+        in.skip();
+    }
+
+    public boolean isNull() {
+        return token() == Token.NULL || token() == Token.SETTLED_NULL;
+    }
+
+    boolean isReference() {
+        return token() == Token.REFERENCE;
+    }
+
+    /** The name that the current reference mentions. */
+    long name() {
+        if (!isReference()) {
+            throw mismatch("a reference");
+        }
+        long index = in.longValue();
+        if (index < 0 || index >= references.length) {
+            throw Cbor.malformed("a reference is not in the value's table");
+        }
+        return references[(int) index];
+    }
+
+    Handle handle() {
+        return Objects.requireNonNull(scope).handle(name());
+    }
+
+    String text() {
+        expect(Token.TEXT, "a string");
+        return in.text();
+    }
+
+    Token token() {
+        return in.token();
+    }
+
+    CborReader cbor() {
+        return in;
+    }
+
+    void expect(Token token, String expected) {
+        if (token() != token) {
+            throw mismatch(expected);
+        }
+    }
+
+    ValueException mismatch(String expected) {
+        return ValueException.wrongType("expected " + expected + ", but got " + token().description);
+    }
+}

@@ -1,0 +1,225 @@
+package dev.vatline.values;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Remote;
+import dev.vatline.api.spi.Ready;
+import dev.vatline.base.Limits;
+import dev.vatline.wire.NameIndex;
+import dev.vatline.wire.Value;
+import java.lang.reflect.Array;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.ZoneId;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalAmount;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one value. What is written follows from the objects themselves; only reading needs declared types. */
+public final class ValueWriter {
+
+    /** Null while it is in use, and after a failure has left something in it. */
+    private static final ThreadLocal<@Nullable CborWriter[]> SPARE = ThreadLocal.withInitial(() -> new CborWriter[1]);
+
+    private final Scope scope;
+    private final CborWriter out;
+    private final NameIndex references = new NameIndex();
+    private int depth;
+    private int itemCount;
+
+    private ValueWriter(Scope scope, CborWriter out) {
+        this.scope = scope;
+        this.out = out;
+    }
+
+    /** The value that {@code content} writes. */
+    public static Value write(Scope scope, Consumer<ValueWriter> content) {
+        @Nullable CborWriter[] spare = SPARE.get();
+        CborWriter out = spare[0] == null ? new CborWriter() : spare[0];
+        spare[0] = null;
+        ValueWriter writer = new ValueWriter(scope, out);
+        content.accept(writer);
+        Value value = new Value(out.finish(), writer.references.finish());
+        spare[0] = out;
+        if (value.sizeBytes() > Limits.VALUE_BYTES) {
+            throw Cbor.tooLarge();
+        }
+        return value;
+    }
+
+    public void startList(int size) {
+        descend();
+        out.head(Cbor.LIST, size);
+    }
+
+    public void endList() {
+        depth--;
+    }
+
+    public void startFields() {
+        descend();
+        out.single(Cbor.FIELDS | Cbor.INDEFINITE);
+    }
+
+    public void field(String name, @Nullable Object value) {
+        out.text(name);
+        value(value);
+    }
+
+    public void field(Label name, @Nullable Object value) {
+        out.raw(name.encoded());
+        value(value);
+    }
+
+    /** Writes a string. */
+    public void label(Label text) {
+        count();
+        out.raw(text.encoded());
+    }
+
+    public void endFields() {
+        depth--;
+        out.single(Cbor.BREAK);
+    }
+
+    /** Makes the value keep a name that its bytes do not mention. */
+    public void keep(long name) {
+        references.add(name);
+    }
+
+    public void value(@Nullable Object value) {
+        count();
+        switch (value) {
+            case null -> out.single(Cbor.NULL);
+            case String text -> out.text(text);
+            case Long number -> out.number(number.longValue());
+            case Integer number -> out.number(number.longValue());
+            case byte[] data -> out.bytes(Cbor.BYTES, data);
+            case Boolean flag -> out.single(flag ? Cbor.TRUE : Cbor.FALSE);
+            case Ready.Fulfilled<?> promise -> settled(promise.value());
+            case Remote remote -> reference(References.exported(remote, scope));
+            case NamedResolver<?> resolver -> reference(resolver.handle());
+            case Record record -> RecordType.of(record.getClass()).write(record, this);
+            case Enum<?> constant -> EnumShape.of(constant.getDeclaringClass()).write(constant, this);
+            case Collection<?> items -> items(items);
+            case Map<?, ?> map -> entries(map);
+            case Optional<?> optional -> value(optional.orElse(null));
+            default -> rareValue(value);
+        }
+    }
+
+    private void rareValue(Object value) {
+        switch (value) {
+            case Double number -> out.number(number.doubleValue());
+            case Float number -> out.number(number.floatValue());
+            case Short number -> out.number(number.longValue());
+            case Byte number -> out.number(number.longValue());
+            case Character character -> out.text(character.toString());
+            case BigDecimal number -> {
+                descend();
+                out.number(Cbor.bounded(number));
+                depth--;
+            }
+            case BigInteger number -> out.number(Cbor.bounded(number));
+            case Failure failure -> value(FailureValue.of(failure));
+            case TemporalAccessor _, TemporalAmount _, ZoneId _, UUID _ -> out.text(value.toString());
+            default -> {
+                if (!value.getClass().isArray()) {
+                    throw Shapes.notAValue(value.getClass());
+                }
+                int length = Array.getLength(value);
+                startList(length);
+                for (int i = 0; i < length; i++) {
+                    value(Array.get(value, i));
+                }
+                endList();
+            }
+        }
+    }
+
+    private void settled(@Nullable Object value) {
+        if (value == null || (value instanceof Optional<?> optional && optional.isEmpty())) {
+            out.head(Cbor.TAG, Cbor.SETTLED_NULL_TAG);
+        }
+        value(value);
+    }
+
+    private void items(Collection<?> items) {
+        if (items instanceof PriorityQueue) {
+            throw ValueException.unsupported("a PriorityQueue would lose its order: use a NavigableSet or a table");
+        }
+        if (items instanceof SortedSet<?> sorted) {
+            requireNaturalOrder(sorted.comparator());
+        }
+        int unwritten = items.size();
+        startList(unwritten);
+        for (Object item : items) {
+            value(item);
+            unwritten--;
+        }
+        endList(unwritten);
+    }
+
+    private void entries(Map<?, ?> map) {
+        if (map instanceof SortedMap<?, ?> sorted) {
+            requireNaturalOrder(sorted.comparator());
+        }
+        boolean byName = true;
+        for (Object key : map.keySet()) {
+            byName &= key instanceof String;
+        }
+        if (byName) {
+            startFields();
+            map.forEach((key, value) -> field((String) key, value));
+            endFields();
+            return;
+        }
+        int unwritten = map.size();
+        startList(unwritten);
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+            items(Arrays.asList(entry.getKey(), entry.getValue()));
+            unwritten--;
+        }
+        endList(unwritten);
+    }
+
+    /** A program's own collection can say anything. */
+    private void endList(int unwritten) {
+        if (unwritten != 0) {
+            throw Cbor.malformed("a collection's size is not the number of its items");
+        }
+        endList();
+    }
+
+    private static void requireNaturalOrder(@Nullable Comparator<?> order) {
+        if (order != null) {
+            throw ValueException.unsupported("a sorted set or map with a comparator is not a value: copy it to a list");
+        }
+    }
+
+    private void reference(Handle handle) {
+        out.head(Cbor.TAG, Cbor.REFERENCE_TAG);
+        out.number(references.add(scope.mention(handle)));
+    }
+
+    private void count() {
+        if (++itemCount > Cbor.MAX_ITEMS) {
+            throw Cbor.tooManyItems();
+        }
+    }
+
+    private void descend() {
+        if (++depth > Cbor.MAX_DEPTH) {
+            throw Cbor.tooDeep();
+        }
+    }
+}

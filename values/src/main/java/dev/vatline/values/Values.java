@@ -1,0 +1,54 @@
+package dev.vatline.values;
+
+import dev.vatline.wire.Value;
+import java.lang.reflect.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns objects into values, and back. */
+public final class Values {
+    private static final int QUOTED_CHARS = 60;
+
+    private Values() {}
+
+    /** Throws a {@link ValueException} if the object is not a value, or is too large or too deep. */
+    public static Value encode(@Nullable Object object, Scope scope) {
+        return ValueWriter.write(scope, out -> out.value(object));
+    }
+
+    public static @Nullable Object decode(Value value, Type type, Scope scope) {
+        return decode(value, Shapes.of(type), scope);
+    }
+
+    /** Throws a {@link ValueException} if the value does not have that shape. */
+    public static @Nullable Object decode(Value value, Shape shape, Scope scope) {
+        return value.bytes().length == 0 ? shape.ofNull() : ValueReader.read(value, scope, in -> in.value(shape));
+    }
+
+    /** A message: a list of the method's name and its arguments. */
+    public static Value message(String method, List<?> arguments, Scope scope) {
+        return ValueWriter.write(scope, out -> {
+            out.startList(1 + arguments.size());
+            out.value(method);
+            arguments.forEach(out::value);
+            out.endList();
+        });
+    }
+
+    /** The method that a message names, or "?" if it is malformed. Its arguments are not read. */
+    public static String methodOf(Value message) {
+        try {
+            return ValueReader.read(message, null, in -> {
+                in.startList();
+                return in.nextName();
+            });
+        } catch (ValueException malformed) {
+            return "?";
+        }
+    }
+
+    /** Someone else's text, short enough for an error message. */
+    public static String quote(String text) {
+        return '"' + Outcomes.shorten(text, QUOTED_CHARS) + '"';
+    }
+}

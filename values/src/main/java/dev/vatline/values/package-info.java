@@ -1,0 +1,2 @@
+/** Java values as CBOR, and references as proxies. */
+package dev.vatline.values;

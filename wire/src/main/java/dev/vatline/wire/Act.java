@@ -1,0 +1,100 @@
+package dev.vatline.wire;
+
+import dev.vatline.base.Names;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One effect of a turn, or of a client's request. The kernel applies a turn's acts in order, all or none.
+ *
+ * <p>An act may mention a name that is in the vat's c-list, that an earlier act of the same turn made, or that is a
+ * {@linkplain Names#host host}. A client can call a host but not pass one. A name leaves the c-list when nothing saved mentions it at the end of a turn.
+ */
+public sealed interface Act {
+    /** An act that vats and clients share. */
+    sealed interface Common extends Act {}
+
+    /** An act that only a vat inside the cluster can make. */
+    sealed interface OfVat extends Act {}
+
+    /** An act that only a client can make. */
+    sealed interface OfClient extends Act {}
+
+    /** Calls an object or a promise. {@code result} is a fresh promise name, or {@link Names#NONE}. */
+    record Send(long target, Value message, long result) implements Common {}
+
+    /** Makes an object in this vat, under a fresh name. */
+    record MakeObject(long object) implements Common {}
+
+    /** Makes a promise and its resolver, under fresh names. */
+    record MakePromise(long promise, long resolver) implements Common {}
+
+    /** Uses a resolver, which may have been made anywhere. Only the first use to reach its home counts. */
+    record Resolve(long resolver, Outcome outcome) implements Common {}
+
+    /**
+     * Makes a promise that resolves, to nothing, when the connection that a reference uses has room: when it has less
+     * than half of the soft limit under way, and is not cut.
+     *
+     * @param promise a fresh name
+     */
+    record AwaitRoom(long reference, long promise) implements Common {}
+
+    /**
+     * Saves a message as {@link Await} does, to be delivered once the connection that a reference now uses is cut, or
+     * at once if the reference is broken. {@link Cancel} withdraws it.
+     */
+    record AwaitCut(long id, long object, Value message, long reference) implements OfVat {}
+
+    /**
+     * Mends a reference that was broken when a send on it was refused. Later sends follow the ones that were saved
+     * before the cut. If the connection is still cut, the next send is refused and breaks it again.
+     */
+    record Renew(long reference) implements OfVat {}
+
+    /** Saves the fields of the turn's object, or of one that the turn made. */
+    record Save(long object, Value state) implements OfVat {}
+
+    /** Saves one row of the turn's object, or of one that the turn made. A null row deletes it. */
+    record Put(long object, byte[] key, @Nullable Value row) implements OfVat {}
+
+    /**
+     * Saves a message to the turn's object, or to one that the turn made. It is delivered once: when {@code needed} of
+     * {@code promises} have settled, or at the deadline. An object among {@code promises} counts as settled.
+     *
+     * @param id a fresh {@link Names.Kind#RECORD} name
+     * @param deadlineMillis since the epoch, or {@link #NEVER}
+     */
+    record Await(long id, long object, Value message, long[] promises, int needed, long deadlineMillis)
+            implements OfVat {
+        public static final long NEVER = Long.MAX_VALUE;
+    }
+
+    /** Withdraws one of this vat's {@link Await}s, unless it has been delivered. */
+    record Cancel(long id) implements OfVat {}
+
+    /**
+     * Makes a vat in this kernel, with one object, which enters the maker's c-list. Only the system vat can.
+     *
+     * @param root a fresh object name
+     * @param state the object's first state, which can mention no reference
+     */
+    record MakeVat(long root, String name, String program, byte[] state) implements OfVat {}
+
+    /** Ends the vat that has {@code object}, whose home must be this kernel. Only the system vat can. */
+    record EndVat(long object) implements OfVat {}
+
+    /**
+     * Adds one to the times that the client holds a name. The client is told when a promise that it holds settles. A
+     * result that its request does not keep costs less: a chain of such calls travels as one frame.
+     */
+    record Keep(long name) implements OfClient {}
+
+    /** Subtracts from the times that the client holds a name. */
+    record Release(long name, int times) implements OfClient {}
+
+    /** Ends the client's turn for a call that was delivered to it. Until then, the call can be delivered again. */
+    record Answer(long call, Outcome outcome) implements OfClient {}
+
+    /** Gives one of the client's objects a label, by which a later process in the same session finds it. */
+    record Publish(String label, long object) implements OfClient {}
+}

@@ -1,0 +1,92 @@
+package dev.vatline.wire;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import java.nio.charset.StandardCharsets;
+
+/** What a turn returns, and what a promise is resolved to. */
+public sealed interface Outcome {
+    /** A value that is copied. It may contain references, but calls on it are rejected. */
+    record Data(Value value) implements Outcome {
+        /** The outcome of a method that returns nothing. */
+        public static final Data NOTHING = new Data(Value.EMPTY);
+    }
+
+    /** An object or a promise. A settled promise's outcome is never another promise. */
+    record Reference(long name) implements Outcome {}
+
+    /**
+     * An error. Its type, message and origin are those of the first cause, however many promises it has crossed.
+     *
+     * @param certainty what became of the call whose result this is
+     */
+    record Failure(Certainty certainty, String type, String message, String origin) implements Outcome {
+        /** This failure as the result of a call that was waiting for the failed promise. */
+        public Failure asNotRun() {
+            return new Failure(Certainty.NOT_RUN, type, message, origin);
+        }
+
+        /** This failure as the result of a call that did run, and returned the failed promise. */
+        public Failure asRan() {
+            return certainty == Certainty.NOT_RUN ? new Failure(Certainty.THREW, type, message, origin) : this;
+        }
+    }
+
+    /** What became of a failed call. */
+    enum Certainty {
+        NOT_RUN(0),
+        THREW(1),
+        UNKNOWN(2);
+
+        private final int code;
+
+        Certainty(int code) {
+            this.code = code;
+        }
+    }
+
+    /** The names that this outcome mentions. */
+    default long[] references() {
+        return switch (this) {
+            case Data(Value value) -> value.references();
+            case Reference(long name) -> new long[] {name};
+            case Failure _ -> Value.EMPTY.references();
+        };
+    }
+
+    default int sizeBytes() {
+        return switch (this) {
+            case Data(Value value) -> value.sizeBytes();
+            case Reference _ -> Long.BYTES;
+            case Failure failure ->
+                (failure.type + failure.message + failure.origin).getBytes(StandardCharsets.UTF_8).length;
+        };
+    }
+
+    default void write(Encoder out) {
+        switch (this) {
+            case Data(Value value) -> value.write(out.tag(0));
+            case Reference(long name) -> out.tag(1).name(name);
+            case Failure(Certainty certainty, String type, String message, String origin) ->
+                out.tag(2).number(certainty.code).text(type).text(message).text(origin);
+        }
+    }
+
+    static Outcome read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 -> new Data(Value.read(in));
+            case 1 -> new Reference(in.name());
+            case 2 -> new Failure(Certainty.values()[in.below(3)], in.text(), in.text(), in.text());
+            default -> throw Decoder.unknown("outcome", tag);
+        };
+    }
+
+    static Failure readFailure(Decoder in) {
+        if (read(in) instanceof Failure failure) {
+            return failure;
+        }
+        throw new MalformedException("expected a failure");
+    }
+}

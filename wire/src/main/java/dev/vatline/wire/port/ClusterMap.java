@@ -1,0 +1,144 @@
+package dev.vatline.wire.port;
+
+import dev.vatline.base.Address;
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which nodes a cluster has, and which of them hold each kernel. It does not say who leads: that changes too often, and
+ * is learned from the replicas.
+ *
+ * @param version grows with every change
+ * @param directoryKernels kernels below this number existed when the cluster was founded. It never changes, so names
+ *     can be hashed over them.
+ * @param nodes by number. A node that has left keeps its entry, and no number is used twice.
+ * @param kernels by number. A kernel never goes away, and never changes its region.
+ */
+public record ClusterMap(String cluster, long version, int directoryKernels, List<Member> nodes, List<Seat> kernels) {
+    /** In place of a node's number. */
+    public static final int NOBODY = -1;
+
+    /** Whether a node may be given replicas. */
+    public enum Standing {
+        ACTIVE,
+        /** Its replicas are moving elsewhere, and then it is removed. */
+        DRAINING,
+        REMOVED
+    }
+
+    /** One node. */
+    public record Member(int id, String name, String region, Address address, Standing standing) {
+        public Member with(Standing next) {
+            return new Member(id, name, region, address, next);
+        }
+
+        private void write(Encoder out) {
+            out.number(id).text(name).text(region).text(address.host()).number(address.port());
+            out.text(standing.name());
+        }
+
+        private static Member read(Decoder in) {
+            return new Member(
+                    in.count(),
+                    in.text(),
+                    in.text().intern(),
+                    new Address(in.text(), in.below(1 << 16)),
+                    constant(Standing.class, in));
+        }
+    }
+
+    /**
+     * Where one kernel lives.
+     *
+     * @param replicas the nodes that should hold it. The first leads whenever it can.
+     * @param leaving nodes that hold it until the replicas that replace them have caught up
+     */
+    public record Seat(int kernel, String region, List<Integer> replicas, List<Integer> leaving) {
+        public Seat {
+            replicas = List.copyOf(replicas);
+            leaving = List.copyOf(leaving);
+        }
+
+        /** Every node that may be leading it, the likeliest first. */
+        public List<Integer> holders() {
+            return leaving.isEmpty()
+                    ? replicas
+                    : Stream.concat(replicas.stream(), leaving.stream()).toList();
+        }
+
+        public void write(Encoder out) {
+            out.number(kernel).text(region);
+            out.list(replicas, (node, to) -> to.number(node)).list(leaving, (node, to) -> to.number(node));
+        }
+
+        public static Seat read(Decoder in) {
+            return new Seat(in.count(), in.text().intern(), in.list(Decoder::count), in.list(Decoder::count));
+        }
+    }
+
+    public ClusterMap {
+        nodes = List.copyOf(nodes);
+        kernels = List.copyOf(kernels);
+    }
+
+    public Member node(int id) {
+        return nodes.get(id);
+    }
+
+    public Seat kernel(int id) {
+        return kernels.get(id);
+    }
+
+    /** The node with this name that has not been removed. */
+    public @Nullable Member named(String name) {
+        for (Member node : nodes) {
+            if (node.standing != Standing.REMOVED && node.name.equals(name)) {
+                return node;
+            }
+        }
+        return null;
+    }
+
+    /** The regions that have kernels, in the order of their first kernel. */
+    public List<String> regions() {
+        return kernels.stream().map(Seat::region).distinct().toList();
+    }
+
+    public void write(Encoder out) {
+        out.text(cluster).number(version).number(directoryKernels);
+        out.list(nodes, Member::write).list(kernels, Seat::write);
+    }
+
+    public static ClusterMap read(Decoder in) {
+        ClusterMap map = new ClusterMap(in.text(), in.number(), in.count(), in.list(Member::read), in.list(Seat::read));
+        for (int id = 0; id < map.nodes.size(); id++) {
+            if (map.node(id).id != id) {
+                throw new MalformedException("the map's nodes are out of order");
+            }
+        }
+        for (int id = 0; id < map.kernels.size(); id++) {
+            Seat seat = map.kernel(id);
+            if (seat.kernel != id
+                    || seat.replicas.isEmpty()
+                    || seat.holders().stream().anyMatch(node -> node >= map.nodes.size())) {
+                throw new MalformedException("the map's entry for kernel " + id + " is not valid");
+            }
+        }
+        return map;
+    }
+
+    /** Reads a constant that was written as its name. */
+    public static <E extends Enum<E>> E constant(Class<E> type, Decoder in) {
+        String name = in.text();
+        for (E constant : type.getEnumConstants()) {
+            if (constant.name().equals(name)) {
+                return constant;
+            }
+        }
+        throw new MalformedException("unknown kind of " + type.getSimpleName());
+    }
+}

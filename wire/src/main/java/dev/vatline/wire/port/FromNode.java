@@ -1,0 +1,88 @@
+package dev.vatline.wire.port;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** What a node says to a client, one to a packet. */
+public sealed interface FromNode {
+    /** Why a node closed a connection. */
+    enum Cause {
+        VERSION,
+        OTHER_CLUSTER,
+        /** The token is unknown or has been revoked. */
+        TOKEN,
+        MALFORMED,
+        /** The client did not read what it was sent. Its session is intact. */
+        SLOW,
+        /** This node cannot serve now. Another may. */
+        UNAVAILABLE;
+
+        /** Whether the same request would be refused by every node, for ever. */
+        public boolean isFinal() {
+            return this != SLOW && this != UNAVAILABLE;
+        }
+    }
+
+    /**
+     * Answers {@link ToNode.Hello}.
+     *
+     * @param node this node's number
+     * @param map null unless it is newer than the client's
+     */
+    record Welcome(int node, @Nullable ClusterMap map) implements FromNode {}
+
+    /** A newer map. It can come at any time, and always comes before a {@link Redirect} that needs it. */
+    record MapChanged(ClusterMap map) implements FromNode {}
+
+    /**
+     * This node does not lead the attached kernel, and closes the connection.
+     *
+     * @param leader who does, as far as it knows, or {@link ClusterMap#NOBODY}: then try the kernel's other holders
+     */
+    record Redirect(int leader) implements FromNode {}
+
+    /** From the attached kernel: a list of {@code ToClient} messages. */
+    record Packet(byte[] bytes) implements FromNode {}
+
+    record Pong() implements FromNode {}
+
+    /** Answers {@link ToNode.Administer}. */
+    record Administered(long id, byte[] reply) implements FromNode {}
+
+    /** The last thing on a connection. It keeps its form in every version. */
+    record Refused(Cause cause, String message) implements FromNode {}
+
+    default byte[] encode() {
+        if (this instanceof Packet(byte[] bytes)) {
+            return Tagged.wrap(2, bytes);
+        }
+        Encoder out = new Encoder();
+        switch (this) {
+            case Refused refused -> out.tag(0).text(refused.cause.name()).text(refused.message);
+            case Welcome welcome -> out.tag(1).number(welcome.node).optional(welcome.map, ClusterMap::write);
+            case Packet _ -> throw new AssertionError();
+            case Pong _ -> out.tag(3);
+            case Administered(long id, byte[] reply) -> out.tag(4).number(id).bytes(reply);
+            case MapChanged(ClusterMap map) -> map.write(out.tag(5));
+            case Redirect(int leader) -> out.tag(6).number(leader + 1L);
+        }
+        return out.finish();
+    }
+
+    static FromNode decode(byte[] packet) {
+        int tag = new Decoder(packet).tag();
+        if (tag == 2) {
+            return new Packet(Tagged.unwrap(packet));
+        }
+        return Decoder.whole(packet, in -> switch (in.tag()) {
+            case 0 -> new Refused(ClusterMap.constant(Cause.class, in), in.text());
+            case 1 -> new Welcome(in.count(), in.optional(ClusterMap::read));
+            case 3 -> new Pong();
+            case 4 -> new Administered(in.number(), in.bytes());
+            case 5 -> new MapChanged(ClusterMap.read(in));
+            case 6 -> new Redirect(in.count() - 1);
+            default -> throw Decoder.unknown("message from a node", tag);
+        });
+    }
+}

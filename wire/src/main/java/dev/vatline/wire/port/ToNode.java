@@ -1,0 +1,79 @@
+package dev.vatline.wire.port;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+
+/**
+ * What a client says to a node, one to a packet. It sends {@link Hello}, and then waits for {@link FromNode.Welcome}:
+ * until its token is accepted, a connection may carry only a few small packets.
+ */
+public sealed interface ToNode {
+    /** The version of this protocol, and of the session protocol inside it. */
+    int VERSION = 1;
+
+    /**
+     * Its tag and its first field keep their form in every version.
+     *
+     * @param cluster the name of the cluster that the client expects, or empty for any
+     * @param mapVersion of the map that the client has, or zero
+     */
+    record Hello(int version, String cluster, String token, long mapVersion) implements ToNode {
+        @Override
+        public String toString() {
+            return "Hello[version=" + version + ", cluster=" + cluster + "]";
+        }
+    }
+
+    /**
+     * Joins this connection to a kernel, once. {@link Packet}s may follow at once. If this node does not lead the kernel,
+     * now or later, it says {@link FromNode.Redirect} and closes the connection. While it holds a replica and an election
+     * is running, it keeps what arrives for a moment, in case that ends.
+     */
+    record Attach(int kernel) implements ToNode {}
+
+    /** For the attached kernel: a list of {@code FromClient} messages. */
+    record Packet(byte[] bytes) implements ToNode {}
+
+    /** Answered at once, without a commit. A node that has gone silent sends no reset, so this is how a client finds out. */
+    record Ping() implements ToNode {}
+
+    /** An operator's request, which needs a token with the right to administer, and a connection that is not attached. */
+    record Administer(long id, byte[] request) implements ToNode {}
+
+    default byte[] encode() {
+        return switch (this) {
+            case Hello hello ->
+                new Encoder()
+                        .tag(0)
+                        .number(hello.version)
+                        .text(hello.cluster)
+                        .text(hello.token)
+                        .number(hello.mapVersion)
+                        .finish();
+            case Attach(int kernel) -> new Encoder().tag(1).number(kernel).finish();
+            case Packet(byte[] bytes) -> Tagged.wrap(2, bytes);
+            case Ping _ -> new byte[] {3};
+            case Administer(long id, byte[] request) ->
+                new Encoder().tag(4).number(id).bytes(request).finish();
+        };
+    }
+
+    static ToNode decode(byte[] packet) {
+        Decoder start = new Decoder(packet);
+        int tag = start.tag();
+        if (tag == 2) {
+            return new Packet(Tagged.unwrap(packet));
+        }
+        int version = tag == 0 ? start.count() : VERSION;
+        if (version != VERSION) {
+            return new Hello(version, "", "", 0);
+        }
+        return Decoder.whole(packet, in -> switch (in.tag()) {
+            case 0 -> new Hello(in.count(), in.text(), in.text(), in.number());
+            case 1 -> new Attach(in.count());
+            case 3 -> new Ping();
+            case 4 -> new Administer(in.number(), in.bytes());
+            default -> throw Decoder.unknown("message to a node", tag);
+        });
+    }
+}

@@ -1,0 +1,95 @@
+package dev.vatline.wire.session;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Trace;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client says to the kernel that has its session. A connection carries these in order, starting with {@link
+ * Attach}. One packet holds a list of them.
+ */
+public sealed interface FromClient {
+    /**
+     * Opens a session, or returns to it.
+     *
+     * @param session its name within this kernel
+     * @param lasting whether it outlives its process, for another to take over
+     * @param incarnation a random number, the same for the life of one client process
+     * @param resume false until this incarnation has heard {@link ToClient.Attached}. Without it, the process takes
+     *     the session over. With it, a session that has expired or been taken over is {@link ToClient.Ended}.
+     * @param eventsSeen the number of the last event that this incarnation has handled
+     */
+    record Attach(String session, boolean lasting, long incarnation, boolean resume, long eventsSeen)
+            implements FromClient {}
+
+    /**
+     * One turn of the client. An incarnation numbers them from one, and sends again those that were not yet saved. Its
+     * fresh names come from its {@linkplain Event.Lease leases}, and have higher serials than any earlier request's.
+     */
+    record Request(
+            long sequence,
+            List<Act> acts,
+            @Nullable Once once,
+            @Nullable Trace trace) implements FromClient {}
+
+    /**
+     * Makes a request idempotent. If the session has seen {@code key}, the acts are skipped, and {@code result} becomes
+     * a promise for the first request's result, kept once.
+     *
+     * @param result a promise that the request makes and keeps once. It keeps and releases nothing else.
+     */
+    record Once(String key, long result) {}
+
+    /** Says that every event up to this number has been handled. */
+    record Acknowledge(long event) implements FromClient {}
+
+    /** Ends this incarnation, and releases what it holds. A session that is not lasting ends with it. */
+    record Leave() implements FromClient {}
+
+    static byte[] encode(List<FromClient> messages) {
+        return new Encoder().list(messages, FromClient::write).finish();
+    }
+
+    static List<FromClient> decode(byte[] packet) {
+        return Decoder.whole(packet, in -> in.list(FromClient::read));
+    }
+
+    private void write(Encoder out) {
+        switch (this) {
+            case Attach attach ->
+                out.tag(0)
+                        .text(attach.session)
+                        .flag(attach.lasting)
+                        .number(attach.incarnation)
+                        .flag(attach.resume)
+                        .number(attach.eventsSeen);
+            case Request request ->
+                out.tag(1)
+                        .number(request.sequence)
+                        .list(request.acts, ClientActs::write)
+                        .optional(request.once, (once, to) -> to.text(once.key).name(once.result))
+                        .optional(request.trace, Trace::write);
+            case Acknowledge(long event) -> out.tag(2).number(event);
+            case Leave _ -> out.tag(3);
+        }
+    }
+
+    private static FromClient read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 -> new Attach(in.text(), in.flag(), in.number(), in.flag(), in.number());
+            case 1 ->
+                new Request(
+                        in.number(),
+                        in.list(ClientActs::read),
+                        in.optional(from -> new Once(from.text(), from.name())),
+                        in.optional(Trace::read));
+            case 2 -> new Acknowledge(in.number());
+            case 3 -> new Leave();
+            default -> throw Decoder.unknown("client message", tag);
+        };
+    }
+}

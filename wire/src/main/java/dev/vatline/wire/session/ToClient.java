@@ -1,0 +1,63 @@
+package dev.vatline.wire.session;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import java.util.List;
+
+/** What a kernel says to a client, always after the commit that makes it true. One packet holds a list of them. */
+public sealed interface ToClient {
+    /** Answers {@link FromClient.Attach}. The events that the client has not seen follow. */
+    record Attached(long savedRequest) implements ToClient {}
+
+    /**
+     * Every request up to this one is saved, or was refused. A refusal comes first, as an {@link Event.Refused}.
+     */
+    record Saved(long request) implements ToClient {}
+
+    /** An incarnation's events are numbered from one, and are kept until they are acknowledged. */
+    record Numbered(long number, Event event) implements ToClient {}
+
+    /** This incarnation is over. The kernel ignores the rest of the connection. */
+    record Ended(String reason) implements ToClient {}
+
+    /**
+     * Another connection of this incarnation has attached, perhaps one that the client had given up and whose packets were
+     * delayed. The kernel ignores the rest of this one. The session is intact.
+     */
+    record Displaced() implements ToClient {}
+
+    /** The client is ahead of something that its calls need, and should have fewer requests under way. */
+    record Slowed() implements ToClient {}
+
+    static byte[] encode(List<ToClient> messages) {
+        return new Encoder().list(messages, ToClient::write).finish();
+    }
+
+    static List<ToClient> decode(byte[] packet) {
+        return Decoder.whole(packet, in -> in.list(ToClient::read));
+    }
+
+    private void write(Encoder out) {
+        switch (this) {
+            case Attached(long savedRequest) -> out.tag(0).number(savedRequest);
+            case Saved(long request) -> out.tag(1).number(request);
+            case Numbered(long number, Event event) -> event.write(out.tag(2).number(number));
+            case Ended(String reason) -> out.tag(3).text(reason);
+            case Displaced _ -> out.tag(4);
+            case Slowed _ -> out.tag(5);
+        }
+    }
+
+    private static ToClient read(Decoder in) {
+        int tag = in.tag();
+        return switch (tag) {
+            case 0 -> new Attached(in.number());
+            case 1 -> new Saved(in.number());
+            case 2 -> new Numbered(in.number(), Event.read(in));
+            case 3 -> new Ended(in.text());
+            case 4 -> new Displaced();
+            case 5 -> new Slowed();
+            default -> throw Decoder.unknown("kernel message", tag);
+        };
+    }
+}
