@@ -10,9 +10,9 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
 /** The two versions of a deployed program. */
-final class ShopJars {
-    static final byte[] FIRST = jar("first");
-    static final byte[] SECOND = jar("second");
+public final class ShopJars {
+    public static final byte[] FIRST = jar("first");
+    public static final byte[] SECOND = jar("second");
 
     private ShopJars() {}
 

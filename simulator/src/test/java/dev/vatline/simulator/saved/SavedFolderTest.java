@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
-import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,30 +13,18 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Every release must finish the work in the data folder that is checked in. See docs/storage.md. */
 class SavedFolderTest {
-    private static final Path SAVED = Path.of("src/test/data/format-1");
-    private static final String NOT_NEEDED = "lock|LOG.*|LOCK|OPTIONS-.*|librocksdbjni.*";
     private static final Instant WRITTEN = Instant.parse("2030-01-01T00:00:00Z");
     private static final List<String> LETTERS =
             IntStream.range(0, 100).mapToObj(number -> "letter " + number).toList();
 
-    @BeforeAll
-    static void rewriteIfAsked(@TempDir Path fresh) throws IOException {
-        if (Boolean.getBoolean("rewrite")) {
-            leaveWork(fresh);
-            RealDisk.at(SAVED.getParent()).delete(SAVED.getFileName().toString());
-            copy(fresh, SAVED);
-        }
-    }
-
     @Test
     void finishesTheWorkInTheSavedFolder(@TempDir Path data) throws IOException {
-        copy(SAVED, data);
+        SavedFolders.copy("format-1", data);
         try (Stream<Path> files = Files.walk(data)) {
             assertThat(files.map(file -> file.getFileName().toString()))
                     .anyMatch(name -> name.endsWith(".sst"))
@@ -54,24 +41,26 @@ class SavedFolderTest {
     }
 
     private static void leaveWork(Path data) {
-        try (var node = new LoneNode(data, WRITTEN)) {
-            Clerk sender = create(node.client, "sender", 0);
-            Clerk holder = create(node.client, "holder", 1);
-            node.client.await(create(node.client, "receiver", 0));
+        try (var node = SavedCluster.lone(data, WRITTEN)) {
+            Client client = node.client(options -> options);
+            Clerk sender = create(client, "sender", 0);
+            Clerk holder = create(client, "holder", 1);
+            client.await(create(client, "receiver", 0));
             holder.remind("overdue", 1);
             for (String letter : LETTERS) {
                 sender.dictate(holder, letter);
-                node.client.awaitSaved();
+                client.awaitSaved();
             }
             holder.remind("due later", 30);
             holder.remind("cancelled", 20);
+            client.close();
             node.settle();
         }
     }
 
     private static void finishWork(Path data) {
-        try (var node = new LoneNode(data, WRITTEN.plus(Duration.ofDays(2)))) {
-            Client client = node.client;
+        try (var node = SavedCluster.lone(data, WRITTEN.plus(Duration.ofDays(2)))) {
+            Client client = node.client(options -> options);
             Clerk sender = client.lookup("sender", Clerk.class);
             Clerk holder = client.lookup("holder", Clerk.class);
             Clerk receiver = client.lookup("receiver", Clerk.class);
@@ -102,17 +91,5 @@ class SavedFolderTest {
 
     private static Clerk create(Client client, String name, int kernel) {
         return client.create(name, Clerk.class, Blueprint.of(Desk.class).onKernel(kernel));
-    }
-
-    private static void copy(Path from, Path to) throws IOException {
-        try (Stream<Path> paths = Files.walk(from)) {
-            for (Path path : paths.filter(Files::isRegularFile).toList()) {
-                if (!path.getFileName().toString().matches(NOT_NEEDED)) {
-                    Path target = to.resolve(from.relativize(path));
-                    Files.createDirectories(target.getParent());
-                    Files.copy(path, target);
-                }
-            }
-        }
     }
 }

@@ -1,0 +1,210 @@
+package dev.vatline.simulator.saved;
+
+import dev.vatline.base.Address;
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.log.DataFolder;
+import dev.vatline.log.LogTuning;
+import dev.vatline.node.Machine;
+import dev.vatline.node.Node;
+import dev.vatline.node.Tuning;
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.node.charter.Founding.Founder;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.telemetry.Usage;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.Peer;
+import dev.vatline.runtime.VatRuntime;
+import dev.vatline.simulator.machine.SimulatedProcess;
+import dev.vatline.simulator.machine.Timeline;
+import dev.vatline.simulator.network.Delays;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A cluster whose files and RocksDB are real. Its clock and network are simulated, so its folders mean the same on every
+ * machine and every day.
+ */
+final class SavedCluster implements AutoCloseable {
+    private record Running(Host host, Loop loop, DataFolder folder, Node node) {}
+
+    private static final String NO_SECRET = "reachable-only-from-this-process";
+    private static final String REGION = "east";
+    private static final Duration DELAY = Duration.ofNanos(100_000);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration SETTLING = Duration.ofSeconds(5);
+
+    private final Timeline timeline = new Timeline();
+    private final SplittableRandom random;
+    private final SimulatedNetwork network;
+    private final SimulatedProcess process;
+    private final List<Running> nodes = new ArrayList<>();
+    private final List<Address> addresses;
+    private int callers;
+    private boolean loadsPrograms = true;
+
+    private SavedCluster(Layout layout, List<String> names, List<Path> folders, Instant now) {
+        random = new SplittableRandom(now.toEpochMilli());
+        network = new SimulatedNetwork(timeline, random.split(), new Delays(DELAY, DELAY, 2), Node::isDatagram);
+        process = new SimulatedProcess(timeline, now.toEpochMilli());
+        List<Founder> founders = names.stream()
+                .map(name -> new Founder(name, REGION, Host.addressOf(name + ".invalid")))
+                .toList();
+        addresses = founders.stream().map(Founder::address).toList();
+        Charter founding = Founding.charter("saved", layout, Tokens.digest(NO_SECRET), founders);
+        for (int number = 0; number < founders.size(); number++) {
+            start(founding, founders.get(number), folders.get(number));
+        }
+    }
+
+    /** One node with two kernels. */
+    static SavedCluster lone(Path data, Instant now) {
+        return new SavedCluster(new Layout(1, Placement.REGION, 2), List.of("only"), List.of(data), now);
+    }
+
+    /** Three nodes, each with a folder in {@code data} and a replica of all three kernels. */
+    static SavedCluster replicated(Path data, Instant now) {
+        List<String> names = List.of("east-0", "east-1", "east-2");
+        List<Path> folders = names.stream().map(data::resolve).toList();
+        return new SavedCluster(new Layout(3, Placement.REGION, 1), names, folders, now);
+    }
+
+    Client client(UnaryOperator<ClientOptions> change) {
+        ClientOptions options = change.apply(ClientOptions.of(addresses, null, NO_SECRET));
+        return Client.open(options, process.newLoop(), newCaller(), random.split(), this::runUntil);
+    }
+
+    AdminReply ask(AdminRequest request) {
+        var reply = new AdminClient(process.newLoop(), newCaller(), addresses, NO_SECRET).ask(request);
+        runUntil(reply::isDone);
+        return reply.join();
+    }
+
+    /** From now on, messages for a deployed program that is not loaded stay in their inboxes. */
+    void stopLoadingPrograms() {
+        loadsPrograms = false;
+    }
+
+    /** Parts the leaders of two kernels. Each can still commit, with the third node. */
+    void partition(int kernel, int otherKernel) {
+        network.partition(List.of(leaderOf(kernel)), List.of(leaderOf(otherKernel)));
+    }
+
+    void settle() {
+        timeline.runUntil(timeline.nowNanos() + SETTLING.toNanos());
+    }
+
+    void skip(Duration time) {
+        process.jumpWall(time.toMillis());
+        timeline.runUntil(timeline.nowNanos() + PATIENCE.toNanos());
+    }
+
+    long total(ToLongFunction<Census> entries) {
+        return drivers()
+                .map(driver -> driver.kernel().census())
+                .mapToLong(entries)
+                .sum();
+    }
+
+    Set<Space> spacesInUse() {
+        Set<Space> used = EnumSet.noneOf(Space.class);
+        for (Space space : Space.values()) {
+            drivers().forEach(driver -> space.forEach(driver.rows(), (_, _) -> used.add(space)));
+        }
+        return used;
+    }
+
+    /** The nodes are parted first, so that none hands over and finishes work that was meant to be left. */
+    @Override
+    public void close() {
+        for (int number = 1; number < nodes.size(); number++) {
+            network.partition(
+                    nodes.subList(0, number).stream().map(Running::host).toList(),
+                    List.of(nodes.get(number).host()));
+        }
+        for (Running running : nodes) {
+            var stopped = new CompletableFuture<Void>();
+            running.loop().execute(() -> running.node().stop(() -> stopped.complete(null)));
+            runUntil(stopped::isDone);
+            running.folder().close();
+        }
+    }
+
+    private void start(Charter founding, Founder founder, Path data) {
+        Host host = network.addHost(founder.address().host(), REGION, new Peer.Node(founder.name()));
+        Loop loop = process.newLoop();
+        DataFolder folder = DataFolder.open(data, founding.identity(), founder.name());
+        Node node = Node.start(
+                founder.name(),
+                founding,
+                Tuning.DEFAULT,
+                new Machine(List.of(loop), host, folder.storage(), LogTuning.TINY, random.nextLong(), () -> Usage.NONE),
+                topology -> {
+                    var runtime = new VatRuntime(topology, Desk.class.getClassLoader(), load -> {
+                        if (loadsPrograms) {
+                            loop.execute(load);
+                        }
+                    });
+                    return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings);
+                },
+                bug -> {
+                    throw new AssertionError("a kernel threw", bug);
+                });
+        host.listen(founder.address(), loop, node);
+        nodes.add(new Running(host, loop, folder, node));
+    }
+
+    private Host newCaller() {
+        return network.addHost("caller-" + callers++, REGION, new Peer.Client());
+    }
+
+    private Stream<KernelDriver> drivers() {
+        return nodes.stream().flatMap(running -> running.node().drivers().stream());
+    }
+
+    private Host leaderOf(int kernel) {
+        return nodes.stream()
+                .filter(running -> running.node().drivers().stream().anyMatch(driver -> driver.id() == kernel))
+                .findFirst()
+                .orElseThrow()
+                .host();
+    }
+
+    void runUntil(BooleanSupplier done) {
+        long deadlineNanos = timeline.nowNanos() + PATIENCE.toNanos();
+        while (!done.getAsBoolean()) {
+            if (timeline.nowNanos() > deadlineNanos || !timeline.step()) {
+                throw new AssertionError("nothing came of waiting; the replicas are "
+                        + nodes.stream().map(each -> each.node().replicas()).toList());
+            }
+        }
+    }
+
+    /** Whether no node leads two kernels, and each kernel has a leader. */
+    boolean isEven() {
+        return nodes.stream().allMatch(running -> running.node().drivers().size() == 1);
+    }
+}

@@ -1,0 +1,24 @@
+package dev.vatline.simulator.saved;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+
+/** The data folders that releases wrote, which are checked in and never changed. */
+final class SavedFolders {
+    private static final Path HOME = Path.of("src/test/data");
+
+    private SavedFolders() {}
+
+    static void copy(String name, Path to) throws IOException {
+        Path from = HOME.resolve(name);
+        try (Stream<Path> paths = Files.walk(from)) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                Path target = to.resolve(from.relativize(path));
+                Files.createDirectories(target.getParent());
+                Files.copy(path, target);
+            }
+        }
+    }
+}
