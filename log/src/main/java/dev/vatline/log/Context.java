@@ -1,7 +1,7 @@
 package dev.vatline.log;
 
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.Wishes;
+import dev.vatline.log.rejoin.DesiredMembers;
 import java.util.random.RandomGenerator;
 
 /** What stays the same for as long as a replica is open. */
@@ -10,7 +10,7 @@ record Context(
         Peers peers,
         Replica.Listener listener,
         LogTuning tuning,
-        Wishes wishes,
+        DesiredMembers wishes,
         RandomGenerator random) {
 
     int self() {

@@ -1,8 +1,8 @@
 package dev.vatline.log;
 
-import dev.vatline.log.file.Log;
+import dev.vatline.log.feed.SnapshotReceiver;
 import dev.vatline.log.raft.Consensus;
-import dev.vatline.log.raft.SnapshotReceiver;
+import dev.vatline.log.raft.Log;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import java.util.function.BiConsumer;

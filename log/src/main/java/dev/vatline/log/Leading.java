@@ -2,12 +2,12 @@ package dev.vatline.log;
 
 import dev.vatline.base.Rows;
 import dev.vatline.base.Rows.Row;
-import dev.vatline.log.file.Entry;
+import dev.vatline.log.feed.Feed;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Position;
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Consensus;
-import dev.vatline.log.raft.Feed;
+import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.Position;
 import dev.vatline.log.store.Batch;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Store;

@@ -1,17 +1,14 @@
 package dev.vatline.log;
 
-import dev.vatline.log.file.Log;
+import dev.vatline.log.feed.Feed;
+import dev.vatline.log.feed.SnapshotReceiver;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Members;
-import dev.vatline.log.file.Pledge;
-import dev.vatline.log.file.Position;
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Candidacy;
 import dev.vatline.log.raft.Consensus;
-import dev.vatline.log.raft.Feed;
-import dev.vatline.log.raft.Floor;
 import dev.vatline.log.raft.Following;
-import dev.vatline.log.raft.Gate;
+import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Append;
@@ -21,7 +18,10 @@ import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
-import dev.vatline.log.raft.SnapshotReceiver;
+import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.Position;
+import dev.vatline.log.rejoin.RejoinCheck;
+import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.store.Applier;
 import dev.vatline.log.store.Mark;
 import dev.vatline.log.store.Scrub;
@@ -42,7 +42,7 @@ final class Member {
     private final Context context;
     private final Scope scope;
 
-    private final Floor floor;
+    private final VoteFloor floor;
 
     private final LogWriter writer;
     private final Log log;
@@ -65,7 +65,7 @@ final class Member {
      *
      * @param installer restarts the replica on a snapshot
      */
-    Member(Context context, Scope scope, Recovery recovery, Floor floor, BiConsumer<Long, Mark> installer) {
+    Member(Context context, Scope scope, Recovery recovery, VoteFloor floor, BiConsumer<Long, Mark> installer) {
         this.context = context;
         this.scope = scope;
 
@@ -316,8 +316,8 @@ final class Member {
         writer.trim(checkpointIndex, retainedBytes * CATCH_UP_FACTOR);
     }
 
-    private Gate newGate() {
-        return new Gate(context.self(), answer(context.random().nextLong()), context.peers());
+    private RejoinCheck newGate() {
+        return new RejoinCheck(context.self(), answer(context.random().nextLong()), context.peers());
     }
 
     private Answer answer(long nonce) {

@@ -5,17 +5,17 @@ import dev.vatline.log.Phase.Closed;
 import dev.vatline.log.Phase.Serving;
 import dev.vatline.log.Phase.Waiting;
 import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.log.file.Pledge;
-import dev.vatline.log.file.Position;
 import dev.vatline.log.file.Scope;
-import dev.vatline.log.raft.Floor;
-import dev.vatline.log.raft.Gate;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Packets;
-import dev.vatline.log.raft.Solitude;
+import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.Position;
 import dev.vatline.log.raft.Timing;
+import dev.vatline.log.rejoin.LoneVoterCheck;
+import dev.vatline.log.rejoin.RejoinCheck;
+import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;
 import dev.vatline.platform.Loop;
@@ -46,8 +46,8 @@ final class OpenReplica implements Replica {
     private final Loop loop;
     private final Storage storage;
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
-    private final Solitude solitude;
-    private Floor floor = new Floor();
+    private final LoneVoterCheck solitude;
+    private VoteFloor floor = new VoteFloor();
     private Scope scope;
     private Phase phase = new Busy(Role.OPENING, "");
 
@@ -61,7 +61,7 @@ final class OpenReplica implements Replica {
         this.context = context;
         this.loop = loop;
         this.storage = storage;
-        this.solitude = new Solitude(context.self());
+        this.solitude = new LoneVoterCheck(context.self());
         this.scope = new Scope(loop, this::failed);
         recover(() -> {});
     }
@@ -231,7 +231,7 @@ final class OpenReplica implements Replica {
         memory = null;
         phase = new Waiting(
                 recovery,
-                new Gate(context.self(), recovery.answer(context.random().nextLong()), context.peers()));
+                new RejoinCheck(context.self(), recovery.answer(context.random().nextLong()), context.peers()));
         tick();
     }
 
@@ -270,7 +270,7 @@ final class OpenReplica implements Replica {
     /** As with any damage, the files stay until the gate has shown that another member has the group. */
     private void startOver() {
         checkpointDamage = "it is an old copy of a group that has moved since";
-        floor = new Floor();
+        floor = new VoteFloor();
         restart(new Busy(Role.OPENING, ""), 0, () -> {});
     }
 

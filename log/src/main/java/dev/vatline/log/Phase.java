@@ -1,6 +1,6 @@
 package dev.vatline.log;
 
-import dev.vatline.log.raft.Gate;
+import dev.vatline.log.rejoin.RejoinCheck;
 
 /** Where a replica is in its life. */
 sealed interface Phase {
@@ -8,7 +8,7 @@ sealed interface Phase {
     record Busy(ReplicaStatus.Role role, String problem) implements Phase {}
 
     /** It has read its disk, and is at the gate. */
-    record Waiting(Recovery recovery, Gate gate) implements Phase {
+    record Waiting(Recovery recovery, RejoinCheck gate) implements Phase {
         /** Whether going on would mean starting from nothing. */
         boolean isBeyondRepair() {
             return recovery.hasLostCheckpoint() && !gate.hasAnswers();

@@ -1,10 +1,10 @@
 package dev.vatline.log;
 
-import dev.vatline.log.file.Log;
 import dev.vatline.log.file.LogFiles;
-import dev.vatline.log.file.Pledge;
 import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.Message.Answer;
+import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;

@@ -3,7 +3,7 @@ package dev.vatline.log;
 import dev.vatline.base.MalformedException;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
-import dev.vatline.log.raft.Wishes;
+import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.platform.Loop;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +47,8 @@ public interface Replica {
             Identity identity, Loop loop, Storage storage, Transport transport, Listener listener, LogTuning tuning) {
         Peers peers = (member, message) -> transport.send(member, Packets.encode(message));
         RandomGenerator random = new SplittableRandom(identity.seed());
-        return new OpenReplica(new Context(identity, peers, listener, tuning, new Wishes(), random), loop, storage);
+        return new OpenReplica(
+                new Context(identity, peers, listener, tuning, new DesiredMembers(), random), loop, storage);
     }
 
     /**

@@ -2,8 +2,8 @@ package dev.vatline.log;
 
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.file.LogFiles;
-import dev.vatline.log.file.Members;
-import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Position;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import dev.vatline.platform.disk.Disk;

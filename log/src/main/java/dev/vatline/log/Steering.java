@@ -1,11 +1,11 @@
 package dev.vatline.log;
 
+import dev.vatline.log.feed.Feed;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Members;
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Consensus;
-import dev.vatline.log.raft.Feed;
-import dev.vatline.log.raft.Wishes;
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.rejoin.DesiredMembers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +27,7 @@ final class Steering {
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final int self;
-    private final Wishes wishes;
+    private final DesiredMembers wishes;
     private final Scope scope;
     private final Consensus consensus;
     private final LogWriter writer;
@@ -39,7 +39,7 @@ final class Steering {
 
     Steering(
             int self,
-            Wishes wishes,
+            DesiredMembers wishes,
             Feed.Source source,
             Consensus consensus,
             Leading leading,

@@ -1,13 +1,13 @@
 package dev.vatline.log;
 
+import dev.vatline.log.feed.Feed;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Members;
 import dev.vatline.log.raft.Consensus;
-import dev.vatline.log.raft.Feed;
+import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.SnapshotProgress;
-import dev.vatline.log.raft.Wishes;
+import dev.vatline.log.rejoin.DesiredMembers;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A term that this replica has won: its feeds from the start, and its leadership once the store is up to date. */
 final class Term {
     private final int self;
-    private final Wishes wishes;
+    private final DesiredMembers wishes;
     private final Feed.Source source;
     private final Consensus consensus;
     private final LogWriter writer;
@@ -28,7 +28,7 @@ final class Term {
     private @Nullable Leading leading;
     private @Nullable Steering steering;
 
-    Term(int self, Wishes wishes, Feed.Source source, Consensus consensus) {
+    Term(int self, DesiredMembers wishes, Feed.Source source, Consensus consensus) {
         this.self = self;
         this.wishes = wishes;
         this.source = source;

@@ -1,5 +1,10 @@
 package dev.vatline.log.file;
 
+import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.Position;
 import dev.vatline.platform.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

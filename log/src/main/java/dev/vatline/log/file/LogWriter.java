@@ -1,6 +1,10 @@
 package dev.vatline.log.file;
 
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.Persistence;
+import dev.vatline.log.raft.Pledge;
 import dev.vatline.platform.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,7 +17,7 @@ import java.util.random.RandomGenerator;
  * Makes a log durable by group commit. One write and sync is under way at a time, away from the loop, and it carries
  * all that was appended while the previous one ran.
  */
-public final class LogWriter {
+public final class LogWriter implements Persistence {
     private static final int WRITE_BYTES = 2 << 20;
     private static final int BRIEF_WRITE_BYTES = 4 << 10;
     private static final int CACHED_ENTRIES = 1024;
@@ -76,23 +80,28 @@ public final class LogWriter {
         this.progressNanos = writeStartNanos;
     }
 
+    @Override
     public Log log() {
         return log;
     }
 
+    @Override
     public Pledge pledge() {
         return pledge;
     }
 
+    @Override
     public boolean isPledgeSynced() {
         return isPledgeSynced;
     }
 
+    @Override
     public long syncedIndex() {
         return syncedIndex;
     }
 
     /** The entries up to here are committed, and synced on this replica. */
+    @Override
     public long commitIndex() {
         return commitIndex;
     }
@@ -106,6 +115,7 @@ public final class LogWriter {
     }
 
     /** How long the last write took, or how long the one under way has taken if that is longer. */
+    @Override
     public long writeNanos() {
         return Math.max(lastWriteNanos, unfinishedWriteNanos());
     }
@@ -115,6 +125,7 @@ public final class LogWriter {
     }
 
     /** Adds an entry in place of any at its index or after. Nothing is written until {@link #flush}. */
+    @Override
     public void append(Entry entry) {
         if (entry.index() <= commitIndex) {
             throw new IllegalStateException("entry " + entry.index() + " is committed, and cannot be replaced");
@@ -134,6 +145,7 @@ public final class LogWriter {
         unwritten.add(entry);
     }
 
+    @Override
     public void setPledge(Pledge newPledge) {
         if (!newPledge.equals(pledge)) {
             pledge = newPledge;
@@ -160,6 +172,7 @@ public final class LogWriter {
 
     /** Sends a packet once the log and the pledge, as they are now, have been synced. That may be at once, or never if
      * entries are replaced first. */
+    @Override
     public void afterSync(Runnable send) {
         if (isSyncedThrough(log.lastIndex())) {
             send.run();
@@ -242,7 +255,7 @@ public final class LogWriter {
         Supplier<Segment> target = nextTarget();
         writingIndex = entries.isEmpty() ? syncedIndex : entries.getLast().index();
         highestIndex = Math.max(highestIndex, writingIndex);
-        // It covers this write's own entries, or a restart could find more uncommitted ones than MicroRaft can hold.
+        // It covers this write's own entries, if the group has committed them already.
         long recordedIndex = Math.max(commitIndex, Math.min(groupCommitIndex, writingIndex));
         Segment.Write write = new Segment.Write(pledge, recordedIndex, entries);
         writeStartNanos = scope.nowNanos();

@@ -2,6 +2,8 @@ package dev.vatline.log.file;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.Pledge;
 import dev.vatline.platform.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One file of a log: a header frame, then one frame for each sync. A frame is written only after the one before it has
  * been synced, so only the last can be torn.
  */
-final class Segment implements AutoCloseable {
+final class Segment implements Entry.Home, AutoCloseable {
     /** No frame's body is longer. */
     static final int FRAME_BYTES = 16 << 20;
 
@@ -135,7 +137,7 @@ final class Segment implements AutoCloseable {
         Encoder out = write.pledge.encode(Frames.start()).number(write.commitIndex);
         for (Entry entry : write.entries) {
             entry.encode(out.number(entry.index()));
-            entry.place(this, (int) end + out.size() - entry.length());
+            place(entry, (int) end + out.size() - entry.length());
         }
         byte[] frame = Frames.finish(out, header.salt, end);
         file.write(end, frame, frame.length);
@@ -150,7 +152,8 @@ final class Segment implements AutoCloseable {
     }
 
     /** Reads a payload back. A fault is reported as a failed disk, so that the log is opened and checked anew. */
-    byte[] read(int offset, int length, int checksum) {
+    @Override
+    public byte[] read(int offset, int length, int checksum) {
         byte[] payload = file.read(offset, length);
         if (payload.length != length || Frames.checksum(payload, 0, length) != checksum) {
             throw unusable(name + " is damaged at byte " + offset);
@@ -167,7 +170,7 @@ final class Segment implements AutoCloseable {
         Write write = new Write(Pledge.decode(in), in.number(), new ArrayList<>());
         while (in.remaining() > 0) {
             Entry entry = Entry.decode(in.number(), in);
-            entry.place(this, (int) frameEnd - in.remaining() - entry.length());
+            place(entry, (int) frameEnd - in.remaining() - entry.length());
             entry.evict();
             write.entries.add(entry);
         }
@@ -176,5 +179,9 @@ final class Segment implements AutoCloseable {
 
     private static UncheckedIOException unusable(String message) {
         return new UncheckedIOException(message, new IOException(message));
+    }
+
+    private void place(Entry entry, int offset) {
+        entry.place(this, offset, Frames.checksum(entry.payload(), 0, entry.length()));
     }
 }

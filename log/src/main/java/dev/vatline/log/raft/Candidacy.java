@@ -8,6 +8,9 @@ import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Round;
 import dev.vatline.log.raft.Message.TakeOver;
+import dev.vatline.log.rejoin.DesiredMembers;
+import dev.vatline.log.rejoin.FirstElection;
+import dev.vatline.log.rejoin.VoteFloor;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -19,15 +22,15 @@ public final class Candidacy {
     private final int self;
     private final Scope scope;
     private final LogWriter writer;
-    private final Floor floor;
+    private final VoteFloor floor;
     private final Peers peers;
-    private final Wishes wishes;
-    private final RollCall rollCall = new RollCall();
+    private final DesiredMembers wishes;
+    private final FirstElection rollCall = new FirstElection();
     private final long startNanos;
 
     private long yieldedNanos;
 
-    public Candidacy(int self, Scope scope, LogWriter writer, Floor floor, Peers peers, Wishes wishes) {
+    public Candidacy(int self, Scope scope, LogWriter writer, VoteFloor floor, Peers peers, DesiredMembers wishes) {
         this.self = self;
         this.scope = scope;
         this.writer = writer;

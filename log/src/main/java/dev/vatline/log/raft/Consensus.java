@@ -1,10 +1,7 @@
 package dev.vatline.log.raft;
 
 import dev.vatline.log.Replica;
-import dev.vatline.log.file.Entry;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Pledge;
-import dev.vatline.log.file.Position;
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Election;

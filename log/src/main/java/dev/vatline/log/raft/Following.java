@@ -2,10 +2,10 @@ package dev.vatline.log.raft;
 
 import dev.vatline.log.Replica;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Position;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Store;
 import java.util.function.BooleanSupplier;
@@ -15,7 +15,7 @@ public final class Following {
     private final Consensus consensus;
     private final LogWriter writer;
     private final Store store;
-    private final Floor floor;
+    private final VoteFloor floor;
     private final Peers peers;
     private final BooleanSupplier canLead;
     private int leader = Replica.NOBODY;
@@ -29,7 +29,7 @@ public final class Following {
     private boolean hasHeard;
 
     public Following(
-            Consensus consensus, LogWriter writer, Store store, Floor floor, Peers peers, BooleanSupplier canLead) {
+            Consensus consensus, LogWriter writer, Store store, VoteFloor floor, Peers peers, BooleanSupplier canLead) {
         this.consensus = consensus;
         this.writer = writer;
         this.store = store;

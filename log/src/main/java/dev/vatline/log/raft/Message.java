@@ -1,8 +1,5 @@
 package dev.vatline.log.raft;
 
-import dev.vatline.log.file.Entry;
-import dev.vatline.log.file.Members;
-import dev.vatline.log.file.Position;
 import java.util.List;
 
 /** What the replicas of one group say to each other. {@link Packets} is their binary form. */
@@ -67,14 +64,14 @@ public sealed interface Message {
             List<Integer> settledVoters)
             implements Message {
         /** Whether this log has a member all alone, and another shows that the member went on to give others a vote. */
-        boolean isSupersededBy(Answer other) {
+        public boolean isSupersededBy(Answer other) {
             return last.term() > 0
                     && members.all().size() == 1
                     && other.members.index() > members.index()
                     && !other.members.voters().equals(members.voters());
         }
 
-        Answer withNonce(long other) {
+        public Answer withNonce(long other) {
             return new Answer(other, term, last, committed, isLeader, isImpaired, isDamaged, members, settledVoters);
         }
     }

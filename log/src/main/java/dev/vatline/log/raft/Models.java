@@ -1,12 +1,7 @@
 package dev.vatline.log.raft;
 
 import dev.vatline.base.Encoder;
-import dev.vatline.log.file.Entry;
-import dev.vatline.log.file.Log;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Members;
-import dev.vatline.log.file.Pledge;
-import dev.vatline.log.file.Position;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Ballot;
 import dev.vatline.log.raft.Message.Canvass;

@@ -8,7 +8,7 @@ public final class Timing {
     public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A follower that has been sent nothing for this long gets a heartbeat at the next tick. */
-    static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(140);
+    public static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(140);
 
     /**
      * After this many ticks of silence a follower stands, or a leader steps down. It outlasts a TCP segment that is
@@ -16,7 +16,7 @@ public final class Timing {
      */
     static final int SILENT_TICKS = 9;
 
-    static final long SILENCE_NANOS = SILENT_TICKS * TICK_NANOS;
+    public static final long SILENCE_NANOS = SILENT_TICKS * TICK_NANOS;
 
     /** An election that has no result is tried again after this, plus up to as much again. */
     static final int ELECTION_MILLIS = 250;

@@ -1,7 +1,7 @@
 package dev.vatline.log.store;
 
-import dev.vatline.log.file.Entry;
-import dev.vatline.log.file.Log;
+import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.Log;
 import java.util.ArrayList;
 import java.util.List;
 

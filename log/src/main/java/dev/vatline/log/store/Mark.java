@@ -2,8 +2,8 @@ package dev.vatline.log.store;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.log.file.Members;
-import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;

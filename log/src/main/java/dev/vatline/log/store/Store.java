@@ -2,9 +2,9 @@ package dev.vatline.log.store;
 
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.LogTuning;
-import dev.vatline.log.file.Members;
-import dev.vatline.log.file.Position;
 import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

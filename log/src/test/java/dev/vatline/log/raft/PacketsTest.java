@@ -5,9 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
-import dev.vatline.log.file.Entry;
-import dev.vatline.log.file.Members;
-import dev.vatline.log.file.Position;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;

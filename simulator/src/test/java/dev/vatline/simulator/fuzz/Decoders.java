@@ -3,7 +3,7 @@ package dev.vatline.simulator.fuzz;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
-import dev.vatline.log.file.Entry;
+import dev.vatline.log.raft.Entry;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.store.Batch;
 import dev.vatline.node.admin.AdminReply;

@@ -3,7 +3,7 @@ package dev.vatline.bench.chaos.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.log.file.LogFiles;
-import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Position;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.rejoin;
 
 import org.jspecify.annotations.Nullable;
 
@@ -6,25 +6,25 @@ import org.jspecify.annotations.Nullable;
  * A lone voter passes the gate on the word of its node's map, which is as old as its disk. A newer map may name members
  * that have the group's real history. Then it must go back to the gate and ask them, before it ends their move or feeds them.
  */
-public final class Solitude {
+public final class LoneVoterCheck {
     private final int self;
 
     /** The gate that it passed alone, for as long as that is in doubt. */
-    private @Nullable Gate passed;
+    private @Nullable RejoinCheck passed;
 
     private boolean wasConfirmed;
 
-    public Solitude(int self) {
+    public LoneVoterCheck(int self) {
         this.self = self;
     }
 
-    public void passed(Gate gate) {
+    public void passed(RejoinCheck gate) {
         passed = gate.isLone() ? gate : null;
         wasConfirmed = false;
     }
 
     /** Takes note of the node's latest wishes, and returns whether the replica must pass the gate again. */
-    public boolean isChallengedBy(Wishes wishes) {
+    public boolean isChallengedBy(DesiredMembers wishes) {
         if (passed == null) {
             return false;
         }

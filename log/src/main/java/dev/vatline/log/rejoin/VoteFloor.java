@@ -1,7 +1,8 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.rejoin;
 
-import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Consensus;
 import dev.vatline.log.raft.Message.Answer;
+import dev.vatline.log.raft.Position;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * log may never have committed, and may since have been lost. So a replica that finds no leader asks everybody again,
  * and lowers its floor to what they have now, but never below what it knows to have committed.
  */
-public final class Floor {
+public final class VoteFloor {
     private static final int PATIENCE_TICKS = 20;
 
     private Position position = Position.ORIGIN;
     private Position committed = Position.ORIGIN;
-    private @Nullable Gate again;
+    private @Nullable RejoinCheck again;
     private int strandedTicks;
     private long heardCommitIndex;
     private boolean wasRemoved;
@@ -29,11 +30,11 @@ public final class Floor {
         return heardCommitIndex - lastIndex > Consensus.PENDING_ENTRIES;
     }
 
-    void heardOfCommit(long index) {
+    public void heardOfCommit(long index) {
         heardCommitIndex = index;
     }
 
-    public void raiseTo(Gate gate) {
+    public void raiseTo(RejoinCheck gate) {
         committed = committed.max(gate.committed());
         position = position.max(gate.floor());
     }
@@ -47,12 +48,12 @@ public final class Floor {
     }
 
     /** Whether an operator has said to go on without the members that are absent. */
-    boolean wasRemoved() {
+    public boolean wasRemoved() {
         return wasRemoved;
     }
 
     /** A replica is stranded while it is below the floor and has no leader. */
-    public void tick(boolean isStranded, Supplier<Gate> newGate, Wishes wishes) {
+    public void tick(boolean isStranded, Supplier<RejoinCheck> newGate, DesiredMembers wishes) {
         strandedTicks = isStranded ? Math.min(strandedTicks + 1, PATIENCE_TICKS) : 0;
         if (strandedTicks < PATIENCE_TICKS) {
             again = null;

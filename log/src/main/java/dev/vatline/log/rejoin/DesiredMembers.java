@@ -1,11 +1,11 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.rejoin;
 
 import dev.vatline.log.Replica;
 import java.util.List;
 import java.util.Set;
 
 /** What a node has asked of its replica. It lasts across leaderships and openings of the disk. */
-public final class Wishes {
+public final class DesiredMembers {
     private List<Integer> members = List.of();
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();

@@ -1,4 +1,4 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.feed;
 
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.raft.Message.SnapshotPart;

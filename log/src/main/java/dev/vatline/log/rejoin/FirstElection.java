@@ -1,4 +1,4 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.rejoin;
 
 import dev.vatline.log.raft.Message.Ballot;
 import dev.vatline.log.raft.Message.Canvass;
@@ -12,13 +12,13 @@ import java.util.Set;
 /**
  * Who has taken part in a group's first election, which needs every founder in both rounds. Polls and votes are sent
  * only after a sync. So no term begins until every founder's disk shows that it has joined, and no entry is written
- * until every founder's disk has a term. The {@link Gate} relies on both.
+ * until every founder's disk has a term. The {@link RejoinCheck} relies on both.
  */
-final class RollCall {
+public final class FirstElection {
     private final Set<Integer> joined = new HashSet<>();
     private final Set<Integer> inTerm = new HashSet<>();
 
-    void heard(int member, Election message) {
+    public void heard(int member, Election message) {
         boolean hasTerm = switch (message) {
             case Canvass canvass -> canvass.round() != Round.POLL;
             case Ballot ballot -> !ballot.isPoll() && ballot.term() > 0;
@@ -31,7 +31,7 @@ final class RollCall {
     }
 
     /** Those of the others that a replica in this term has yet to hear from. */
-    List<Integer> absent(List<Integer> others, int term) {
+    public List<Integer> absent(List<Integer> others, int term) {
         Set<Integer> present = term == 0 ? joined : inTerm;
         return others.stream().filter(member -> !present.contains(member)).toList();
     }

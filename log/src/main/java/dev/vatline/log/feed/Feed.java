@@ -1,15 +1,18 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.feed;
 
 import dev.vatline.log.LogTuning;
-import dev.vatline.log.file.Entry;
-import dev.vatline.log.file.Log;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Position;
 import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Consensus;
+import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.Message.Append;
 import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.SnapshotProgress;
+import dev.vatline.log.raft.Peers;
+import dev.vatline.log.raft.Position;
+import dev.vatline.log.raft.Timing;
 import dev.vatline.log.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

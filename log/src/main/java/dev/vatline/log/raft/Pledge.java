@@ -1,4 +1,4 @@
-package dev.vatline.log.file;
+package dev.vatline.log.raft;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
@@ -12,11 +12,11 @@ import dev.vatline.base.Encoder;
 public record Pledge(int term, int vote, boolean isImpaired) {
     public static final Pledge BLANK = new Pledge(0, -1, true);
 
-    static Pledge decode(Decoder in) {
+    public static Pledge decode(Decoder in) {
         return new Pledge(in.count(), in.count() - 1, in.flag());
     }
 
-    Encoder encode(Encoder out) {
+    public Encoder encode(Encoder out) {
         return out.number(term).number(vote + 1L).flag(isImpaired);
     }
 

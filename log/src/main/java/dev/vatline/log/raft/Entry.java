@@ -1,4 +1,4 @@
-package dev.vatline.log.file;
+package dev.vatline.log.raft;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
@@ -35,6 +35,11 @@ public final class Entry {
         }
     }
 
+    /** Where payloads are once they have left the heap. */
+    public interface Home {
+        byte[] read(int offset, int length, int checksum);
+    }
+
     /** What an entry takes in a file or a packet besides its payload, at most. */
     public static final int OVERHEAD_BYTES = 24;
 
@@ -43,7 +48,7 @@ public final class Entry {
     private final Kind kind;
     private final int length;
     private byte @Nullable [] payload;
-    private @Nullable Segment segment;
+    private @Nullable Home home;
     private int offset;
     private int checksum;
 
@@ -90,21 +95,22 @@ public final class Entry {
 
     /** Reads the file, if the payload has left the heap. */
     public byte[] payload() {
-        return payload != null ? payload : Objects.requireNonNull(segment).read(offset, length, checksum);
+        return payload != null ? payload : Objects.requireNonNull(home).read(offset, length, checksum);
     }
 
     public Members members() {
         return Decoder.whole(payload(), Members::decode);
     }
 
-    void place(Segment segment, int offset) {
-        this.segment = segment;
+    /** Says where the payload can be read back. */
+    public void place(Home home, int offset, int checksum) {
+        this.home = home;
         this.offset = offset;
-        this.checksum = Frames.checksum(payload(), 0, length);
+        this.checksum = checksum;
     }
 
     /** Only once it has been placed and written. */
-    void evict() {
+    public void evict() {
         payload = null;
     }
 }

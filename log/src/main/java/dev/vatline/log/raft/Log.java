@@ -1,9 +1,9 @@
-package dev.vatline.log.file;
+package dev.vatline.log.raft;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 
-/** The entries that a replica has, synced or not. It only remembers: {@link LogWriter} makes them durable. */
+/** The entries that a replica has, synced or not. It only remembers: its writer makes them durable. */
 public final class Log {
     private final ArrayList<Entry> entries = new ArrayList<>();
     private final ArrayDeque<Members> memberships = new ArrayDeque<>();
@@ -56,7 +56,7 @@ public final class Log {
     }
 
     /** Adds an entry in place of any at its index or after. */
-    void put(Entry entry) {
+    public void put(Entry entry) {
         truncateAfter(entry.index() - 1);
         entries.add(entry);
         if (entry.kind() == Entry.Kind.MEMBERS) {
@@ -64,14 +64,14 @@ public final class Log {
         }
     }
 
-    void truncateAfter(long index) {
+    public void truncateAfter(long index) {
         if (index != lastIndex()) {
             entries.subList((int) (index - base.index()), entries.size()).clear();
             memberships.removeIf(members -> members.index() > index);
         }
     }
 
-    void forgetThrough(long index) {
+    public void forgetThrough(long index) {
         if (index > base.index()) {
             Members kept = membersAt(index);
             Position newBase = position(index);

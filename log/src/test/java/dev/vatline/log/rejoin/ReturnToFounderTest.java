@@ -1,9 +1,10 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.rejoin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.log.file.Members;
-import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Position;
 import dev.vatline.log.store.Mark;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -11,11 +12,11 @@ import org.junit.jupiter.api.Test;
 /** Member 0 founded a group of one replica, and its folder is empty. */
 class ReturnToFounderTest {
     private final Members founders = Mark.origin(List.of(0)).members();
-    private final Gate gate = new Gate(
+    private final RejoinCheck gate = new RejoinCheck(
             0,
             new Message.Answer(1, 0, Position.ORIGIN, Position.ORIGIN, false, true, false, founders, List.of(0)),
             (_, _) -> {});
-    private final Wishes wishes = new Wishes();
+    private final DesiredMembers wishes = new DesiredMembers();
 
     @Test
     void itFoundsTheGroupAtOnceIfNobodyElseHoldsIt() {
@@ -40,8 +41,8 @@ class ReturnToFounderTest {
         Position real = new Position(20, 2);
         Position ranAhead = new Position(30, 5);
         Members moved = new Members(12, List.of(1), List.of());
-        Gate heir =
-                new Gate(1, new Message.Answer(1, 2, real, real, false, false, false, moved, List.of(1)), (_, _) -> {});
+        RejoinCheck heir = new RejoinCheck(
+                1, new Message.Answer(1, 2, real, real, false, false, false, moved, List.of(1)), (_, _) -> {});
         wishes.setMembers(List.of(0));
         wishes.setLeaving(List.of(1));
         heir.ask(wishes);

@@ -1,4 +1,4 @@
-package dev.vatline.log.file;
+package dev.vatline.log.raft;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;

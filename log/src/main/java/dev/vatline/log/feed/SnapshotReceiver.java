@@ -1,8 +1,9 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.feed;
 
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
+import dev.vatline.log.raft.Peers;
 import dev.vatline.log.store.Batch;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;

@@ -1,9 +1,11 @@
-package dev.vatline.log.raft;
+package dev.vatline.log.rejoin;
 
-import dev.vatline.log.file.Pledge;
-import dev.vatline.log.file.Position;
+import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Ask;
+import dev.vatline.log.raft.Peers;
+import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.Position;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * like any other, so every restart is suspect. Whatever this replica acknowledged or voted for, some other voter has
  * too: so it asks them all, takes their highest term with its vote spent, and then backs no log behind their best.
  */
-public final class Gate {
+public final class RejoinCheck {
     private static final int STRANGERS = 16;
 
     private final int self;
@@ -34,14 +36,14 @@ public final class Gate {
     private boolean mayFound = true;
 
     /** @param own what this replica has, with a nonce that it has never used */
-    public Gate(int self, Answer own, Peers peers) {
+    public RejoinCheck(int self, Answer own, Peers peers) {
         this.self = self;
         this.own = own;
         this.peers = peers;
     }
 
     /** Asks the voters, and any others who may know that the voters have changed. */
-    public void ask(Wishes wishes) {
+    public void ask(DesiredMembers wishes) {
         wanted = wishes.members();
         leaving = wishes.leaving();
         removed = wishes.removed();
@@ -181,7 +183,7 @@ public final class Gate {
                 && impaired().size() >= best().members().commitQuorum();
     }
 
-    /** Every founder has a term before anything commits: see {@link RollCall}. Damage may hide one. */
+    /** Every founder has a term before anything commits: see {@link FirstElection}. Damage may hide one. */
     private boolean mayHaveHistory() {
         boolean hasNotBegun = voterAnswers().anyMatch(answer -> !answer.isImpaired() && answer.term() == 0);
         return everyone().anyMatch(answer -> answer.term() > 0 || (answer.isDamaged() && !hasNotBegun));
