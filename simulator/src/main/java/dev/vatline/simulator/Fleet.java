@@ -13,6 +13,7 @@ import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Peer;
+import dev.vatline.simulator.machine.Costs;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
 import java.util.ArrayList;
@@ -32,11 +33,13 @@ final class Fleet {
     private final NodeStarter starter;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
+    private final Costs costs;
     private int operators;
 
     Fleet(Plan plan, Engine engine, Calendar calendar) {
         this.engine = engine;
         this.calendar = calendar;
+        costs = plan.costs;
         network = new SimulatedNetwork(engine.timeline(), engine.newRandom(), plan.delays, Node::isDatagram);
         network.tap((_, _, packet) -> engine.trace().packet(packet));
         List<Founder> founders = new ArrayList<>();
@@ -58,7 +61,7 @@ final class Fleet {
     }
 
     SimulatedNode addNode(String name, String region) {
-        Host host = network.addHost(name, region, new Peer.Node(name));
+        Host host = network.addHost(name, region, new Peer.Node(name), costs);
         SimulatedNode node = new SimulatedNode(host, starter, engine.trace());
         nodes.add(node);
         return node;

@@ -48,6 +48,7 @@ final class NodeStarter {
     }
 
     Node start(Host host, SimulatedProcess process, SimulatedDisk disk) {
+        process.on(host.processor());
         List<Loop> loops =
                 Stream.generate(process::newLoop).limit(plan.kernelsPerNode).toList();
         Machine machine = new Machine(
@@ -57,20 +58,22 @@ final class NodeStarter {
                 founding,
                 plan.tuning,
                 machine,
-                topology -> opener(host, process, topology, loops.getFirst()),
+                topology -> opener(host, topology, loops.getFirst()),
                 bug -> engine.abort("a kernel on " + host + " threw", bug));
         host.listen(Host.addressOf(host.name()), loops.getFirst(), node);
         return node;
     }
 
-    private KernelOpener opener(Host host, SimulatedProcess process, Topology topology, Loop loop) {
+    private KernelOpener opener(Host host, Topology topology, Loop loop) {
         VatRuntime runtime =
                 new VatRuntime(topology, plan.programs, load -> loop.schedule(plan.loadTime.toNanos(), load));
         return (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
             Programs programs = calendar.watch(runtime.programs(id, settings));
             Programs timed = programs.runningWith(delivery -> {
-                process.compute(plan.turnTimes.apply(delivery).toNanos());
+                host.processor()
+                        .compute(plan.costs.turnNanos()
+                                + plan.turnTimes.apply(delivery).toNanos());
                 return programs.run(delivery);
             });
             return plan.opener.open(id, rows, timed, settings);

@@ -9,6 +9,7 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.simulator.machine.Costs;
 import dev.vatline.simulator.network.Delays;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +38,7 @@ public final class Plan {
     Duration slowestSync = Duration.ofMillis(1);
     Duration loadTime = Duration.ofMillis(30);
     Function<Delivery, Duration> turnTimes = _ -> Duration.ZERO;
+    Costs costs = Costs.FREE;
     Instant startTime = Instant.parse("2030-01-01T00:00:00Z");
     Tuning tuning = Tuning.DEFAULT;
     LogTuning logTuning = LogTuning.DEFAULT;
@@ -106,9 +108,15 @@ public final class Plan {
         return this;
     }
 
-    /** How long each turn takes. Its node does nothing else meanwhile, though its disk goes on. */
+    /** How long each turn takes. Its loop does nothing else meanwhile. */
     public Plan turnTimes(Function<Delivery, Duration> value) {
         turnTimes = value;
+        return this;
+    }
+
+    /** Gives the nodes' machines a finite processor. Without it, packets, handshakes and turns take no time. */
+    public Plan costs(Costs value) {
+        costs = value;
         return this;
     }
 

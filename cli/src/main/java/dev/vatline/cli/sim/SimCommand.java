@@ -20,6 +20,7 @@ import picocli.CommandLine.Spec;
 /** {@code vatline sim}. */
 @Command(
         name = "sim",
+        subcommands = RegionCutCommand.class,
         description = "Runs random programs on simulated clusters under faults, and checks every promise.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class SimCommand implements Callable<Integer> {
@@ -62,9 +63,7 @@ public final class SimCommand implements Callable<Integer> {
         Usage.require(
                 spec, nodes == null || (nodes >= 1 && nodes <= MOST_NODES), "--nodes must be from 1 to " + MOST_NODES);
         Usage.require(spec, !story || runs == 1, "--story needs --runs 1");
-        // Simulated nodes complain of every fault, and their lines could not be told apart.
-        System.setProperty("org.slf4j.simpleLogger.log.dev.vatline", "off");
-        System.setProperty("org.slf4j.simpleLogger.log.io.microraft", "off");
+        silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         OptionalInt size = nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes);
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(Setting.of(each, size)), this::showProgress);
@@ -90,6 +89,12 @@ public final class SimCommand implements Callable<Integer> {
                         : tally);
         out.flush();
         return tally.failures() == 0 ? 0 : 1;
+    }
+
+    /** Simulated nodes complain of every fault, and their lines could not be told apart. */
+    static void silenceNodes() {
+        System.setProperty("org.slf4j.simpleLogger.log.dev.vatline", "off");
+        System.setProperty("org.slf4j.simpleLogger.log.io.microraft", "off");
     }
 
     private void showProgress(Tally tally) {

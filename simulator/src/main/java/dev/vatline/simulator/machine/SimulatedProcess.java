@@ -19,7 +19,7 @@ public final class SimulatedProcess {
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private LongSupplier workNanos = () -> 0;
     private long wallOffsetMillis;
-    private long busyUntilNanos;
+    private Processor processor;
     private boolean paused;
     private boolean dead;
     private @Nullable Loop running;
@@ -28,11 +28,18 @@ public final class SimulatedProcess {
     public SimulatedProcess(Timeline timeline, long wallOffsetMillis) {
         this.timeline = timeline;
         this.wallOffsetMillis = wallOffsetMillis;
+        processor = new Processor(timeline, Costs.FREE);
     }
 
     /** Makes work that is offloaded take as long as a sync on this disk. It takes no time otherwise. */
     public SimulatedProcess using(SimulatedDisk disk) {
         workNanos = disk::drawSyncNanos;
+        return this;
+    }
+
+    /** Runs the loops that are made from now on on a machine's processor. */
+    public SimulatedProcess on(Processor machine) {
+        processor = machine;
         return this;
     }
 
@@ -48,14 +55,6 @@ public final class SimulatedProcess {
     public void resume() {
         paused = false;
         timeline.after(0, this::runWaiting);
-    }
-
-    /** Makes the running task take this much longer. Its clocks show that at once, and all its loops' tasks wait. */
-    public void compute(long nanos) {
-        if (nanos > 0) {
-            busyUntilNanos = nowNanos() + nanos;
-            timeline.at(busyUntilNanos, this::runWaiting);
-        }
     }
 
     /** Nothing of this process ever runs again. */
@@ -85,21 +84,13 @@ public final class SimulatedProcess {
         }
     }
 
-    private long nowNanos() {
-        return Math.max(timeline.nowNanos(), busyUntilNanos);
-    }
-
-    private boolean isBusy() {
-        return busyUntilNanos > timeline.nowNanos();
-    }
-
     private void after(long delayNanos, Runnable task) {
         fromNow(delayNanos, () -> queue(task));
     }
 
     /** Now, for a running task, is when it has done its computing so far. */
     private void fromNow(long delayNanos, Runnable event) {
-        long aheadNanos = running == null ? 0 : nowNanos() - timeline.nowNanos();
+        long aheadNanos = processor.nowNanos() - timeline.nowNanos();
         timeline.after(Math.min(delayNanos, Long.MAX_VALUE - aheadNanos) + aheadNanos, event);
     }
 
@@ -110,17 +101,8 @@ public final class SimulatedProcess {
         }
     }
 
-    /** Another thread does not wait for the loops. */
-    private void aside(Runnable task) {
-        if (isBusy() && !paused && !dead) {
-            run(task);
-        } else {
-            queue(task);
-        }
-    }
-
     private void runWaiting() {
-        while (!paused && !isBusy() && !waiting.isEmpty()) {
+        while (!paused && !waiting.isEmpty()) {
             run(waiting.remove());
         }
     }
@@ -146,6 +128,10 @@ public final class SimulatedProcess {
     }
 
     private final class SimulatedLoop implements Loop {
+        private final Processor.Worker thread = processor.newWorker();
+        private final ArrayDeque<Runnable> due = new ArrayDeque<>();
+        private boolean isWakeDue;
+
         @Override
         public void execute(Runnable task) {
             after(0, () -> runAsOwner(task));
@@ -159,11 +145,29 @@ public final class SimulatedProcess {
         }
 
         private void runAsOwner(Runnable task) {
-            running = this;
-            try {
-                task.run();
-            } finally {
-                running = null;
+            due.add(task);
+            runDue();
+        }
+
+        private void runDue() {
+            while (!due.isEmpty() && !thread.isBusy() && !paused && !dead) {
+                running = this;
+                processor.setRunning(thread);
+                try {
+                    due.remove().run();
+                } finally {
+                    running = null;
+                    processor.setRunning(null);
+                }
+            }
+            if (!due.isEmpty() && !isWakeDue) {
+                isWakeDue = true;
+                timeline.at(
+                        thread.freeNanos(),
+                        () -> queue(() -> {
+                            isWakeDue = false;
+                            runDue();
+                        }));
             }
         }
 
@@ -182,17 +186,17 @@ public final class SimulatedProcess {
                 RuntimeException failure = attempt(work);
                 after(nanos - nanos / 2, () -> runAsOwner(() -> then.accept(failure)));
             };
-            fromNow(nanos / 2, () -> aside(task));
+            after(nanos / 2, task);
         }
 
         @Override
         public long steadyNanos() {
-            return nowNanos();
+            return processor.nowNanos();
         }
 
         @Override
         public long wallMillis() {
-            return wallOffsetMillis + nowNanos() / 1_000_000;
+            return wallOffsetMillis + steadyNanos() / 1_000_000;
         }
 
         private static @Nullable RuntimeException attempt(Runnable work) {

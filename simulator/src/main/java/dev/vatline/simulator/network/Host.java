@@ -6,6 +6,7 @@ import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.Peer;
+import dev.vatline.simulator.machine.Processor;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One machine's place on the network, and the network as its process sees it. It has one port. */
 public final class Host implements Network {
     private static final int PORT = 7400;
+    private static final int HANDSHAKE_SEGMENTS = 4;
 
     /** Who takes the connections that arrive. */
     record Listening(Loop loop, Acceptor acceptor) {}
@@ -22,13 +24,15 @@ public final class Host implements Network {
     private final String name;
     private final String region;
     private final Peer identity;
+    private final Processor processor;
     private final Set<Socket> sockets = new LinkedHashSet<>();
     private @Nullable Listening listening;
     private boolean dark;
     private long packetsSent;
     private long bytesSent;
 
-    Host(SimulatedNetwork network, String name, String region, Peer identity) {
+    Host(SimulatedNetwork network, String name, String region, Peer identity, Processor processor) {
+        this.processor = processor;
         this.network = network;
         this.name = name;
         this.region = region;
@@ -46,6 +50,10 @@ public final class Host implements Network {
 
     public String region() {
         return region;
+    }
+
+    public Processor processor() {
+        return processor;
     }
 
     public long packetsSent() {
@@ -110,6 +118,15 @@ public final class Host implements Network {
 
     Set<Socket> sockets() {
         return sockets;
+    }
+
+    /** Does this end's share of a connection's handshake, unless the connection has been given up by then. */
+    void shakeHands(Loop loop, Socket socket, Runnable then) {
+        processor.passSegments(HANDSHAKE_SEGMENTS);
+        loop.execute(() -> {
+            processor.compute(processor.costs().handshakeNanos());
+            loop.execute(then);
+        });
     }
 
     void countSent(byte[] packet) {

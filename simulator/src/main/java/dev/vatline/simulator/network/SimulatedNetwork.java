@@ -1,6 +1,8 @@
 package dev.vatline.simulator.network;
 
 import dev.vatline.platform.Peer;
+import dev.vatline.simulator.machine.Costs;
+import dev.vatline.simulator.machine.Processor;
 import dev.vatline.simulator.machine.Timeline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +54,12 @@ public final class SimulatedNetwork {
 
     /** Adds a host, whose certificate proves {@code identity} to those that it dials. */
     public Host addHost(String name, String region, Peer identity) {
-        Host host = new Host(this, name, region, identity);
+        return addHost(name, region, identity, Costs.FREE);
+    }
+
+    /** The same for a host whose packets and handshakes take time. */
+    public Host addHost(String name, String region, Peer identity, Costs costs) {
+        Host host = new Host(this, name, region, identity, new Processor(timeline, costs));
         if (hosts.putIfAbsent(name, host) != null) {
             throw new IllegalArgumentException("there is already a host named " + name);
         }

@@ -4,7 +4,10 @@ import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
+import dev.vatline.simulator.machine.Processor;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ final class Socket implements Accepted {
     private final Host host;
     private final Stream outgoing;
     private final ArrayDeque<Segment> unread = new ArrayDeque<>(2);
+    /** What a loop has sent in this round. One write will carry it all. */
+    private final List<byte[]> unwritten = new ArrayList<>(0);
+
     private long unreadBytes;
     private @Nullable Socket other;
     private @Nullable Loop loop;
@@ -23,6 +29,10 @@ final class Socket implements Accepted {
     private boolean closed;
     private boolean held;
     private boolean isRetryDue;
+    private boolean isReadDue;
+
+    /** When the last write will have left this machine. */
+    private long departureNanos;
 
     private Socket(SimulatedNetwork network, Host host) {
         this.network = network;
@@ -44,9 +54,17 @@ final class Socket implements Accepted {
 
     @Override
     public void send(byte[] packet) {
-        if (!closed) {
-            network.carry(this, packet);
+        if (closed) {
+            return;
         }
+        if (host.processor().isFree() || loop == null) {
+            network.carry(this, packet);
+            return;
+        }
+        if (unwritten.isEmpty()) {
+            loop.execute(this::write);
+        }
+        unwritten.add(packet);
     }
 
     @Override
@@ -57,6 +75,7 @@ final class Socket implements Accepted {
     @Override
     public void close() {
         if (!closed) {
+            write();
             tellOther("closed by the peer");
             unread.clear();
             unreadBytes = 0;
@@ -82,6 +101,7 @@ final class Socket implements Accepted {
     public void moveTo(Loop newLoop, Listener newListener) {
         loop = newLoop;
         listener = newListener;
+        isReadDue = false;
         wake();
     }
 
@@ -95,7 +115,8 @@ final class Socket implements Accepted {
 
     void transmit(byte[] packet, long delayNanos) {
         if (!closed) {
-            outgoing.add(new Segment.Packet(packet), delayNanos);
+            long waitNanos = Math.max(0, departureNanos - network.timeline().nowNanos());
+            outgoing.add(new Segment.Packet(packet), waitNanos + delayNanos);
         }
     }
 
@@ -123,6 +144,19 @@ final class Socket implements Accepted {
         }
     }
 
+    /** Behind a write that has not left yet, another costs the network stack nothing. */
+    private void write() {
+        if (!unwritten.isEmpty() && !closed) {
+            Processor processor = host.processor();
+            processor.compute(processor.costs().socketNanos());
+            if (departureNanos <= network.timeline().nowNanos() && !outgoing.isHeldUp()) {
+                departureNanos = processor.passSegments(1);
+            }
+            unwritten.forEach(packet -> network.carry(this, packet));
+        }
+        unwritten.clear();
+    }
+
     private void accept() {
         Host.Listening listening = host.listening();
         if (listening == null || closed) {
@@ -132,10 +166,18 @@ final class Socket implements Accepted {
         }
         host.sockets().add(this);
         loop = listening.loop();
-        loop.execute(() -> {
+        Runnable greet = () -> {
             Listener first = listening.acceptor().accepted(this);
             listener = Objects.requireNonNullElse(listener, first);
-        });
+            wake();
+        };
+        if (host.processor().isFree()) {
+            loop.execute(greet);
+            return;
+        }
+        Socket dialler = other();
+        dialler.host.shakeHands(
+                Objects.requireNonNull(dialler.loop), dialler, () -> host.shakeHands(listening.loop(), this, greet));
     }
 
     private void tellOther(String reason) {
@@ -158,7 +200,8 @@ final class Socket implements Accepted {
 
     private void wake() {
         Loop reader = loop;
-        if (reader != null) {
+        if (reader != null && !(isReadDue && !host.processor().isFree())) {
+            isReadDue = true;
             reader.execute(() -> read(reader));
         }
     }
@@ -184,6 +227,9 @@ final class Socket implements Accepted {
 
     @SuppressWarnings("ReferenceEquality")
     private void read(Loop reader) {
+        isReadDue = false;
+        Processor processor = host.processor();
+        processor.compute(unread.isEmpty() ? 0 : processor.costs().socketNanos());
         while (loop == reader
                 && listener != null
                 && !unread.isEmpty()
@@ -191,6 +237,8 @@ final class Socket implements Accepted {
                 && mayRead(reader, listener)) {
             Segment segment = unread.removeFirst();
             unreadBytes -= segment.sizeBytes();
+            processor.compute(processor.costs().packetNanos()
+                    + segment.sizeBytes() * processor.costs().byteNanos());
             switch (segment) {
                 case Segment.Packet(byte[] bytes) -> listener.received(this, bytes);
                 case Segment.Close(String reason) -> listener.closed(this, reason);

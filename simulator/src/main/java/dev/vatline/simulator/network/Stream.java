@@ -1,5 +1,6 @@
 package dev.vatline.simulator.network;
 
+import dev.vatline.simulator.machine.Processor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 
@@ -10,6 +11,11 @@ final class Stream {
 
     private static final long FLOWING = -1;
 
+    /** TCP's waits before it sends a dropped segment again. */
+    private static final long FIRST_RETRY_NANOS = 100_000_000;
+
+    private static final long LAST_RETRY_NANOS = 1_000_000_000;
+
     private record InFlight(long dueNanos, Segment segment) {}
 
     private final SimulatedNetwork network;
@@ -18,6 +24,12 @@ final class Stream {
     private long lastDueNanos;
     private long inFlightBytes;
     private long stalledSinceNanos = FLOWING;
+
+    /** What was due by this time has passed the receiver's network stack, or will have when the hold ends. */
+    private long passedNanos = -1;
+
+    private long heldUntilNanos;
+    private long retryNanos;
 
     Stream(SimulatedNetwork network, Socket from) {
         this.network = network;
@@ -41,6 +53,11 @@ final class Stream {
         return stalledSinceNanos == FLOWING ? 0 : inFlightBytes;
     }
 
+    /** Whether TCP is waiting to send something again. */
+    boolean isHeldUp() {
+        return stalledSinceNanos != FLOWING || retryNanos > 0;
+    }
+
     /** Hands over what is due, if the route allows. */
     void flow() {
         long nowNanos = network.timeline().nowNanos();
@@ -50,10 +67,34 @@ final class Stream {
                 return;
             }
             stalledSinceNanos = FLOWING;
+            if (!passesStack(nowNanos)) {
+                return;
+            }
             Segment segment = inFlight.removeFirst().segment();
             inFlightBytes -= segment.sizeBytes();
             from.other().arrived(segment);
         }
+    }
+
+    /** All that is due crosses the receiver's network stack as one segment. If that is dropped, it comes again later. */
+    private boolean passesStack(long nowNanos) {
+        Processor receiver = from.other().host().processor();
+        if (receiver.isFree() || nowNanos < heldUntilNanos) {
+            return receiver.isFree();
+        }
+        if (inFlight.getFirst().dueNanos() <= passedNanos) {
+            return true;
+        }
+        if (receiver.isStackFull()) {
+            retryNanos = Math.clamp(2 * retryNanos, FIRST_RETRY_NANOS, LAST_RETRY_NANOS);
+            heldUntilNanos = nowNanos + retryNanos;
+        } else {
+            retryNanos = 0;
+            passedNanos = nowNanos;
+            heldUntilNanos = receiver.passSegments(1);
+        }
+        network.timeline().at(heldUntilNanos, this::flow);
+        return false;
     }
 
     private Passage passage() {

@@ -1,0 +1,9 @@
+package dev.vatline.simulator.recovery;
+
+import dev.vatline.api.Promise;
+
+interface BranchSteps {
+    void tick();
+
+    void answered(Promise<Long> answer, long number);
+}
