@@ -141,10 +141,21 @@ class OperationsIT {
 
     private void addAndDrain(String added, String drained) throws Exception {
         start(added);
-        operate("nodes", "add", added, "eu", addresses.get(added).toString());
+        while (!Files.readString(folder.resolve(added + ".log")).contains("is listening")) {
+            Thread.sleep(20);
+        }
+        String address = addresses.get(added).toString();
+        assertThat(attempt("nodes", "add", added, "us", address).output).contains("in the region eu, not as", "in us");
+        operate("nodes", "add", added, "eu", address);
         operate("status", "--wait", "60");
         operate("nodes", "drain", drained);
         assertThat(processes.get(drained).waitFor()).isZero();
+
+        processes.get(added).destroyForcibly().waitFor();
+        start(added, "us");
+        assertThat(processes.get(added).waitFor()).isOne();
+        assertThat(folder.resolve(added + ".log")).content().contains("but was added to the region eu");
+        start(added);
         operate("status", "--wait", "60");
     }
 
@@ -193,12 +204,17 @@ class OperationsIT {
     }
 
     private void start(String name) throws IOException {
+        start(name, "eu");
+    }
+
+    private void start(String name, String region) throws IOException {
         String nodes = FOUNDERS.stream()
                 .map(node -> "{ name = '%s', region = 'eu', address = '%s' }".formatted(node, addresses.get(node)))
                 .collect(Collectors.joining(", "));
-        Files.writeString(folder.resolve(name + ".toml"), """
+        Files.writeString(
+                folder.resolve(name + ".toml"), """
                 name = "%1$s"
-                region = "eu"
+                region = "%5$s"
                 listen = "%2$s"
                 data = "data-%1$s"
                 tls = { authority = "secrets/authority.pem", certificate = "secrets/%1$s.pem", key = "secrets/%1$s.key" }
@@ -208,7 +224,7 @@ class OperationsIT {
                 name = "tidewater"
                 nodes = [%3$s]
                 %4$s
-                """.formatted(name, addresses.get(name), nodes, digestLine));
+                """.formatted(name, addresses.get(name), nodes, digestLine, region));
         ProcessBuilder builder = new ProcessBuilder(
                         System.getProperty("vatline.launcher"), "node", file(name + ".toml"))
                 .redirectErrorStream(true)

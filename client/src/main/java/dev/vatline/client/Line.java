@@ -153,7 +153,7 @@ final class Line implements Connection.Listener {
         if (!from.equals(connection)) {
             return;
         }
-        if (route.mapVersion() == 0 && reason.contains("certificate")) {
+        if (route.mapVersion() == 0 && from.wasUntrusted()) {
             untrusted.add(address);
         }
         if (route.mapVersion() == 0 && untrusted.containsAll(options.addresses())) {
@@ -186,7 +186,7 @@ final class Line implements Connection.Listener {
                     lost(reason);
                 }
             }
-            case FromNode.Pong _, FromNode.Administered _ -> {}
+            case FromNode.Pong _, FromNode.Outsider _, FromNode.Administered _ -> {}
         }
     }
 

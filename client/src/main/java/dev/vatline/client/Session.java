@@ -22,8 +22,6 @@ import org.slf4j.LoggerFactory;
 final class Session implements Line.Owner {
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
 
-    private static final String CUT = "ConnectionCut";
-
     /** Releases wait for the next tick, unless this many have gathered. */
     private static final int LAZY_RELEASES = 256;
 
@@ -196,8 +194,8 @@ final class Session implements Line.Owner {
                     line.reopen();
                     return;
                 }
-                case ToClient.Ended(String reason) -> {
-                    endedByKernel(reason);
+                case ToClient.Ended(ToClient.Cause cause, String reason) -> {
+                    endedByKernel(cause, reason);
                     return;
                 }
             }
@@ -210,9 +208,9 @@ final class Session implements Line.Owner {
         end(Failures.unknown("ConnectionRefused", reason));
     }
 
-    private void endedByKernel(String reason) {
-        if (reason.startsWith(CUT + ": ")) {
-            Outcome.Failure cut = Failures.unknown(CUT, reason.substring(CUT.length() + 2));
+    private void endedByKernel(ToClient.Cause cause, String reason) {
+        if (cause == ToClient.Cause.CUT) {
+            Outcome.Failure cut = Failures.unknown("ConnectionCut", reason);
             scope.intake.close(cut);
             outbox.dropUnsaved(cut.asNotRun());
             end(cut);

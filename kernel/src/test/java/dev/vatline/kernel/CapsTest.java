@@ -183,7 +183,7 @@ class CapsTest {
         calls.subList(30, 60)
                 .forEach(text -> flooder.send(new Act.Send(target, padded(text, MESSAGE_BYTES), Names.NONE)));
         script.settle();
-        assertThat(flooder.line.ending()).startsWith("ConnectionCut").contains("50000");
+        assertThat(flooder.line.ending()).startsWith("CUT: ").contains("50000");
         client.tell(ann, "open");
         script.settle();
         assertThat(script.seen).isEqualTo(calls.subList(0, 51));
@@ -200,6 +200,6 @@ class CapsTest {
         assertThat(hoarder.line.ending()).isNull();
         hoarder.export();
         script.settle();
-        assertThat(hoarder.line.ending()).startsWith("ConnectionCut");
+        assertThat(hoarder.line.ending()).startsWith("CUT: ");
     }
 }

@@ -148,7 +148,7 @@ class FormatsTest {
         List<ToClient> messages = new ArrayList<>(List.of(
                 new ToClient.Attached(1),
                 new ToClient.Saved(2),
-                new ToClient.Ended("why"),
+                new ToClient.Ended(ToClient.Cause.EXPIRED, "why"),
                 new ToClient.Displaced(),
                 new ToClient.Slowed()));
         Stream.of(

@@ -56,6 +56,7 @@ final class Doorman implements Connection.Listener, TokenCheck.Asker {
                 && !hello.cluster().equals(node.self.map().cluster())) {
             refused(Cause.OTHER_CLUSTER, "this node is not of the cluster " + Labels.printable(hello.cluster()));
         } else if (node.self.id() == ClusterMap.NOBODY) {
+            connection.send(new FromNode.Outsider(node.self.name(), node.self.configuredRegion()).encode());
             refused(Cause.UNAVAILABLE, "this node is not in the cluster's map");
         } else {
             mapVersion = hello.mapVersion();

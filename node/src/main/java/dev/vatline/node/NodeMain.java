@@ -3,7 +3,8 @@ package dev.vatline.node;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
 import java.nio.file.Path;
-import java.util.concurrent.CountDownLatch;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +17,7 @@ public final class NodeMain {
 
     private NodeMain() {}
 
-    public static void main(String[] arguments) throws InterruptedException {
+    public static void main(String[] arguments) {
         if (arguments.length != 1) {
             System.err.println("vatline: a node takes one argument, its configuration file");
             System.exit(EXIT_MISUSE);
@@ -29,14 +30,17 @@ public final class NodeMain {
         }
     }
 
-    /** Returns only when the node has been drained and removed. */
-    public static void run(NodeConfig config) throws InterruptedException {
+    /** Returns only when the node has been drained and removed. Throws if the map contradicts its file. */
+    public static void run(NodeConfig config) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::crash);
         try (NodeProcess process = NodeProcess.start(config)) {
             Runtime.getRuntime().addShutdownHook(new Thread(process::close, "vatline-stop"));
-            CountDownLatch removed = new CountDownLatch(1);
-            process.node().whenRemoved(removed::countDown);
-            removed.await();
+            var over = new CompletableFuture<Optional<String>>();
+            process.node().self.requireRegion(config.region(), why -> over.complete(Optional.of(why)));
+            process.node().whenRemoved(() -> over.complete(Optional.empty()));
+            over.join().ifPresent(why -> {
+                throw new IllegalStateException(why);
+            });
             LOG.info("{} has been removed from its cluster, and {} may be deleted", config.name(), config.data());
         }
     }

@@ -34,6 +34,11 @@ public interface Connection {
         return false;
     }
 
+    /** Whether it closed because the other side's certificate was not accepted. */
+    default boolean wasUntrusted() {
+        return false;
+    }
+
     /** Closes after what was sent has left, or after a short time if it cannot. */
     void close();
 }

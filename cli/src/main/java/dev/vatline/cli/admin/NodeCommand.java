@@ -22,7 +22,7 @@ public final class NodeCommand implements Callable<Integer> {
     private boolean check;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() {
         NodeConfig config = ConfigFile.read(file);
         if (check) {
             config.readTls();

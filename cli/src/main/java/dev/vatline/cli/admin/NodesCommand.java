@@ -5,7 +5,9 @@ import dev.vatline.cli.ClusterOptions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.wire.port.FromNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Predicate;
@@ -33,6 +35,7 @@ public final class NodesCommand {
         int make(Amendment amendment, Predicate<AdminReply.Reports> isDone, String done)
                 throws IOException, InterruptedException {
             try (Operator operator = new Operator(cluster)) {
+                checkNewcomer(operator, amendment);
                 operator.amend(amendment);
                 if (waitSeconds > 0 && isDone.test(operator.await(isDone, Duration.ofSeconds(waitSeconds)))) {
                     System.out.println(done);
@@ -81,6 +84,26 @@ public final class NodesCommand {
                 new Amendment.Replace(dead, name, Address.parse(address)),
                 reports -> reports.map().named(dead) == null && hasJoined(name, reports),
                 name + " has replaced " + dead + ".");
+    }
+
+    /** A name is never used twice, so a mistake is best found before it is saved. A node that starts later checks itself. */
+    private static void checkNewcomer(Operator operator, Amendment amendment) {
+        if (amendment instanceof Amendment.Add add) {
+            checkNewcomer(operator, add.name(), add.region(), add.address());
+        } else if (amendment instanceof Amendment.Replace replace) {
+            ClusterMap.Member dead = operator.status().map().named(replace.dead());
+            if (dead != null) {
+                checkNewcomer(operator, replace.name(), dead.region(), replace.address());
+            }
+        }
+    }
+
+    private static void checkNewcomer(Operator operator, String name, String region, Address address) {
+        FromNode.Outsider node = operator.client().outsiderAt(address).join().orElse(null);
+        if (node != null && !node.equals(new FromNode.Outsider(name, region))) {
+            throw new IllegalArgumentException("the node at %s is configured as %s in the region %s, not as %s in %s"
+                    .formatted(address, Labels.printable(node.name()), Labels.printable(node.region()), name, region));
+        }
     }
 
     private static boolean hasJoined(String name, AdminReply.Reports reports) {

@@ -70,11 +70,12 @@ final class Operator implements AutoCloseable {
     AdminReply.Reports await(Predicate<AdminReply.Reports> isDone, Duration limit) throws InterruptedException {
         long startNanos = System.nanoTime();
         String said = "";
+        boolean wasSilent = false;
         while (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) < 0) {
             AdminReply reply = client.ask(new AdminRequest.Status(), POLL).join();
             List<String> problems;
             if (reply instanceof AdminReply.Unavailable(String reason)) {
-                problems = List.of(said.startsWith(NO_ANSWER) ? said : NO_ANSWER + reason);
+                problems = List.of(wasSilent ? said : NO_ANSWER + reason);
             } else {
                 AdminReply.Reports reports = expect(reply, AdminReply.Reports.class);
                 if (isDone.test(reports)) {
@@ -82,6 +83,7 @@ final class Operator implements AutoCloseable {
                 }
                 problems = new Health(reports).problems();
             }
+            wasSilent = reply instanceof AdminReply.Unavailable;
             String progress = problems.isEmpty()
                     ? said
                     : problems.getFirst() + (problems.size() > 1 ? " (and " + (problems.size() - 1) + " more)" : "");

@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "authority", description = "Create a cluster's certificate authority, and issue node certificates.")
 public final class AuthorityCommand {
     private static final String HOSTS =
-            "A name or address for browsers and curl to check. Nodes and Java clients need none.";
+            "A name or address for browsers and curl to check. Default: those of the node's last certificate.";
 
     @Command(name = "create", description = "Create an authority, and a certificate for each node named.")
     void create(
@@ -39,9 +39,10 @@ public final class AuthorityCommand {
         nodes.forEach(Authority::checkNodeName);
         Authority authority = Authority.open(folder);
         for (String node : nodes) {
-            Authority.Issued issued = authority.issue(
-                    node, hosts == null ? List.of() : hosts, into == null ? folder : into, Instant.now());
-            System.out.println(issued.certificate() + " and " + issued.key() + " go to " + node + ".");
+            List<String> named = hosts == null ? authority.hostsOf(node) : hosts;
+            Authority.Issued issued = authority.issue(node, named, into == null ? folder : into, Instant.now());
+            System.out.println(issued.certificate() + " and " + issued.key() + " go to " + node
+                    + (named.isEmpty() ? "." : ", for " + String.join(", ", named) + "."));
         }
     }
 }

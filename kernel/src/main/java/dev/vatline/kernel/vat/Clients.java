@@ -8,6 +8,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
 import dev.vatline.wire.session.ToClient;
+import dev.vatline.wire.session.ToClient.Cause;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,8 @@ public final class Clients {
     /** A client that leaves has heard all that it was waiting for, so it need not be given every result. */
     private static final int FAREWELL_BYTES = 64 << 10;
 
-    private static final String TAKEN_OVER = "another process has taken the session over";
+    private static final ToClient.Ended TAKEN_OVER =
+            new ToClient.Ended(Cause.TAKEN_OVER, "another process has taken the session over");
 
     private final Sessions sessions;
     private final Events events;
@@ -79,7 +81,7 @@ public final class Clients {
 
     private void receive(Attachment attachment, FromClient message) {
         if ((message instanceof FromClient.Attach) != (attachment.session == Names.NONE)) {
-            end(attachment, "a connection must attach once, before anything else");
+            end(attachment, Cause.BREACH, "a connection must attach once, before anything else");
             return;
         }
         switch (message) {
@@ -89,7 +91,10 @@ public final class Clients {
                 if (request.sequence() == session.savedRequest + 1) {
                     run(attachment, session, request);
                 } else if (request.sequence() > session.savedRequest) {
-                    end(attachment, "request " + request.sequence() + " came after " + session.savedRequest);
+                    end(
+                            attachment,
+                            Cause.BREACH,
+                            "request " + request.sequence() + " came after " + session.savedRequest);
                 }
             }
             case FromClient.Acknowledge(long event) -> {
@@ -102,7 +107,7 @@ public final class Clients {
                     sessions.wake(session);
                 }
             }
-            case FromClient.Leave _ -> leave(attachment, "the client has left", FAREWELL_BYTES);
+            case FromClient.Leave _ -> leave(attachment, Cause.LEFT, "the client has left", FAREWELL_BYTES);
         }
     }
 
@@ -111,23 +116,22 @@ public final class Clients {
         if (cut == null) {
             attachment.receipts.add(request.sequence(), requests.run(session, attachment.principal, request));
         } else {
-            String reason = cut.type() + ": " + cut.message();
-            sessions.partings.remember(session, reason);
-            leave(attachment, reason, Long.MAX_VALUE);
+            sessions.partings.remember(session, cut.message());
+            leave(attachment, Cause.CUT, cut.message(), Long.MAX_VALUE);
         }
     }
 
     /** Ends an incarnation, after telling it exactly which of its requests were saved. */
-    private void leave(Attachment attachment, String reason, long allowedBytes) {
+    private void leave(Attachment attachment, Cause cause, String reason, long allowedBytes) {
         Session session = sessions.edit(attachment.session);
         reports.report(attachment, session.savedRequest, allowedBytes, farewells);
-        end(attachment, reason);
+        end(attachment, cause, reason);
         sessions.leave(session);
     }
 
     private void attach(Attachment attachment, FromClient.Attach attach) {
         if (attach.session().length() > Limits.KEY_BYTES) {
-            end(attachment, "a session's name can have at most " + Limits.KEY_BYTES + " characters");
+            end(attachment, Cause.BREACH, "a session's name can have at most " + Limits.KEY_BYTES + " characters");
             return;
         }
         Session session = sessions.find(attachment.principal, attach);
@@ -138,7 +142,10 @@ public final class Clients {
         }
         session = session == null ? sessions.add(attachment.principal, attach) : session;
         if (returns && attach.eventsSeen() > session.events.tail()) {
-            end(attachment, "the kernel has lost history: the client has seen events that it has no record of");
+            end(
+                    attachment,
+                    Cause.LOST_HISTORY,
+                    "the kernel has lost history: the client has seen events that it has no record of");
             return;
         }
         Attachment earlier = sessions.attachment(session.id);
@@ -149,7 +156,7 @@ public final class Clients {
         if (earlier != null && returns) {
             dismiss(earlier, new ToClient.Displaced());
         } else if (earlier != null) {
-            end(earlier, TAKEN_OVER);
+            dismiss(earlier, TAKEN_OVER);
         }
         if (returns) {
             events.acknowledge(session, attach.eventsSeen());
@@ -166,14 +173,19 @@ public final class Clients {
         Partings.Parting parting =
                 sessions.partings.find(Sessions.nameKey(attachment.principal, attach), attach.incarnation());
         if (parting != null) {
-            dismiss(attachment, new ToClient.Saved(parting.savedRequest()), new ToClient.Ended(parting.reason()));
+            dismiss(
+                    attachment,
+                    new ToClient.Saved(parting.savedRequest()),
+                    new ToClient.Ended(Cause.CUT, parting.reason()));
+        } else if (session == null) {
+            end(attachment, Cause.EXPIRED, "the session has expired");
         } else {
-            end(attachment, session == null ? "the session has expired" : TAKEN_OVER);
+            dismiss(attachment, TAKEN_OVER);
         }
     }
 
-    private void end(Attachment attachment, String reason) {
-        dismiss(attachment, new ToClient.Ended(reason));
+    private void end(Attachment attachment, Cause cause, String reason) {
+        dismiss(attachment, new ToClient.Ended(cause, reason));
     }
 
     private void dismiss(Attachment attachment, ToClient... farewell) {

@@ -119,8 +119,8 @@ public final class Line {
                 case ToClient.Numbered(long number, Event event) -> handle(number, event);
                 case ToClient.Slowed _ -> {}
                 case ToClient.Displaced _ -> throw new AssertionError("the rig abandons no connection");
-                case ToClient.Ended(String reason) -> {
-                    ending = reason;
+                case ToClient.Ended(ToClient.Cause cause, String reason) -> {
+                    ending = cause + ": " + reason;
                     die();
                 }
             }

@@ -9,6 +9,7 @@ import dev.vatline.wire.port.FromNode;
 import dev.vatline.wire.port.ToNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -60,6 +61,29 @@ public final class AdminClient {
         return result;
     }
 
+    /** Asks who is at an address. Empty if it is no node that waits to be added, or does not answer. */
+    public CompletableFuture<Optional<FromNode.Outsider>> outsiderAt(Address address) {
+        var result = new CompletableFuture<Optional<FromNode.Outsider>>();
+        loop.execute(() -> {
+            Connection connection = dialer.dial(address, loop, new Connection.Listener() {
+                @Override
+                public void received(Connection from, byte[] packet) {
+                    result.complete(Optional.ofNullable(
+                            FromNode.decode(packet) instanceof FromNode.Outsider node ? node : null));
+                }
+
+                @Override
+                public void closed(Connection from, String reason) {
+                    result.complete(Optional.empty());
+                }
+            });
+            var _ = result.thenRun(connection::close);
+            connection.send(new ToNode.Hello(ToNode.VERSION, "", token, Long.MAX_VALUE).encode());
+            loop.schedule(2 * PING_NANOS, () -> result.complete(Optional.empty()));
+        });
+        return result;
+    }
+
     /** A connection to one node that stays open for many requests. */
     public AdminLine open(Address address) {
         return new AdminLine(loop, dialer, address, token);
@@ -106,7 +130,11 @@ public final class AdminClient {
                                 refused.cause().isFinal()
                                         ? new AdminReply.Refused(refused.message())
                                         : new AdminReply.Unavailable(refused.message()));
-                    case FromNode.Pong _, FromNode.MapChanged _, FromNode.Packet _, FromNode.Redirect _ -> {}
+                    case FromNode.Pong _,
+                            FromNode.Outsider _,
+                            FromNode.MapChanged _,
+                            FromNode.Packet _,
+                            FromNode.Redirect _ -> {}
                 }
             } catch (MalformedException e) {
                 closed(connection, "its answer is malformed: " + e.getMessage());

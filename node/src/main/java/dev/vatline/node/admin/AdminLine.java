@@ -106,7 +106,11 @@ public final class AdminLine {
                     }
                     case FromNode.Administered answer -> answer(answer.id(), AdminReply.decode(answer.reply()));
                     case FromNode.Refused refused -> end(refused.message());
-                    case FromNode.Pong _, FromNode.MapChanged _, FromNode.Packet _, FromNode.Redirect _ -> {}
+                    case FromNode.Pong _,
+                            FromNode.Outsider _,
+                            FromNode.MapChanged _,
+                            FromNode.Packet _,
+                            FromNode.Redirect _ -> {}
                 }
             } catch (MalformedException e) {
                 end("its answer is malformed: " + e.getMessage());

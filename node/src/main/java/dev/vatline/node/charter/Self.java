@@ -7,6 +7,7 @@ import dev.vatline.wire.port.ClusterMap.Member;
 import dev.vatline.wire.port.ClusterMap.Seat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public final class Self implements Topology {
 
     private final String name;
     private volatile Known known;
+    private volatile String configuredRegion = "";
+    private Consumer<String> whenMisplaced = _ -> {};
 
     public Self(String name, Charter charter) {
         this.name = name;
@@ -29,6 +32,28 @@ public final class Self implements Topology {
     /** This node's number, or {@link ClusterMap#NOBODY} until it has been added and once it has been removed. */
     public int id() {
         return known.id;
+    }
+
+    /** The region in this node's own configuration, or empty if it has none. */
+    public String configuredRegion() {
+        return configuredRegion;
+    }
+
+    /** Says when the map puts this node in another region, where its replicas would not survive what they should. */
+    public synchronized void requireRegion(String region, Consumer<String> otherwise) {
+        configuredRegion = region;
+        whenMisplaced = otherwise;
+        checkRegion();
+    }
+
+    private synchronized void checkRegion() {
+        Member member = map().named(name);
+        if (member != null && !member.region().equals(configuredRegion)) {
+            whenMisplaced.accept(
+                    ("%1$s has the region %2$s in its configuration, but was added to the region %3$s. If the file"
+                                    + " is wrong, correct it. If not, run `vatline nodes drain %1$s` and add the machine under a new name")
+                            .formatted(name, configuredRegion, member.region()));
+        }
     }
 
     public Charter charter() {
@@ -67,6 +92,7 @@ public final class Self implements Topology {
 
     public void adopt(Charter charter) {
         known = know(name, charter);
+        checkRegion();
     }
 
     private static Known know(String name, Charter charter) {

@@ -46,6 +46,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private @Nullable Intake intake;
     private boolean waitsForIntake;
     private boolean secured;
+    private boolean untrusted;
     private boolean suspended;
     private boolean delivering;
     private boolean readingPaused;
@@ -68,6 +69,11 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     @Override
     public final long backlogBytes() {
         return ended ? 0 : writer.backlogBytes();
+    }
+
+    @Override
+    public final boolean wasUntrusted() {
+        return untrusted;
     }
 
     @Override
@@ -295,6 +301,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private void failed(Throwable failure) {
         if (reason == null) {
             reason = Reasons.of(failure);
+            untrusted = Reasons.isBadCertificate(failure);
         }
         if (channel != null) {
             channel.close();

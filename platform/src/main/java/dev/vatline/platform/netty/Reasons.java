@@ -19,26 +19,33 @@ final class Reasons {
 
     private Reasons() {}
 
+    static boolean isBadCertificate(Throwable failure) {
+        return causes(failure).stream().anyMatch(CertificateException.class::isInstance);
+    }
+
     static String of(Throwable failure) {
-        List<Throwable> causes = new ArrayList<>();
-        for (@Nullable Throwable cause = failure;
-                cause != null && causes.size() < MOST_CAUSES;
-                cause = cause.getCause()) {
-            causes.add(cause);
-        }
-        return switch (causes.getLast()) {
+        return switch (causes(failure).getLast()) {
             case CertificateExpiredException _ -> "the other side's certificate has expired";
             case CertificateNotYetValidException _ -> "the other side's certificate is not valid yet; check the clocks";
             // Its message would be a dump of what the peer sent.
             case NotSslRecordException _ -> "the other side does not speak TLS";
             case ClosedChannelException _ -> "closed by the other side";
             case Throwable _
-            when causes.stream().anyMatch(CertificateException.class::isInstance) ->
-                "the other side's certificate is not from this cluster's authority";
+            when isBadCertificate(failure) -> "the other side's certificate is not from this cluster's authority";
             case Throwable root ->
                 root.getMessage() == null
                         ? root.toString()
                         : SYSTEM_CALL.matcher(root.getMessage()).replaceFirst("");
         };
+    }
+
+    private static List<Throwable> causes(Throwable failure) {
+        List<Throwable> causes = new ArrayList<>();
+        for (@Nullable Throwable cause = failure;
+                cause != null && causes.size() < MOST_CAUSES;
+                cause = cause.getCause()) {
+            causes.add(cause);
+        }
+        return causes;
     }
 }

@@ -18,8 +18,11 @@ import io.netty.util.internal.PlatformDependent;
 
 /** Sockets and their options: epoll on Linux, whose timers are finer than a millisecond, and the JDK's elsewhere. */
 final class Sockets {
-    /** A connection whose bytes go unacknowledged for this long is closed, so that its owner dials again. */
-    static final int UNACKNOWLEDGED_MILLIS = 10_000;
+    /**
+     * TCP closes a connection whose bytes have waited this long. Linux counts the wait for a live peer that is not
+     * reading too, so this is longer than any deadline of a connection's owner, which finds a dead peer much sooner.
+     */
+    static final int UNACKNOWLEDGED_MILLIS = 90_000;
 
     private static final String EPOLL_LIBRARY =
             "/META-INF/native/libnetty_transport_native_epoll_" + PlatformDependent.normalizedArch() + ".so";

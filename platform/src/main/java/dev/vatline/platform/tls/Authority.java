@@ -4,16 +4,19 @@ import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -34,6 +37,9 @@ public final class Authority {
     private static final Duration OWN_LIFE = NODE_LIFE.multipliedBy(3);
     private static final String CERTIFICATE_FILE = "authority.pem";
     private static final String KEY_FILE = "authority.key";
+    /** Has a copy of each node's latest certificate, wherever that was written. */
+    private static final String LATEST_FOLDER = "latest";
+
     private static final Pattern NODE_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -90,10 +96,31 @@ public final class Authority {
         try {
             byte[] signed = signer.forNode(subject, keys.getPublic(), hosts, now, NODE_LIFE);
             save(issued.certificate(), signed, issued.key(), keys);
+            Files.createDirectories(folder.resolve(LATEST_FOLDER));
+            Files.copy(issued.certificate(), latest(nodeName), StandardCopyOption.REPLACE_EXISTING);
         } catch (IOException | GeneralSecurityException failure) {
             throw new IllegalStateException("cannot write a certificate in " + into + ": " + failure, failure);
         }
         return issued;
+    }
+
+    /** The hosts in the last certificate that was issued for a node, if there was one. */
+    public List<String> hostsOf(String nodeName) {
+        checkNodeName(nodeName);
+        Path file = Files.exists(latest(nodeName)) ? latest(nodeName) : folder.resolve(nodeName + ".pem");
+        try {
+            Collection<List<?>> names =
+                    Files.exists(file) ? Pem.certificate(file).getSubjectAlternativeNames() : null;
+            return names == null
+                    ? List.of()
+                    : names.stream().map(name -> name.get(1).toString()).toList();
+        } catch (CertificateParsingException damaged) {
+            throw new IllegalArgumentException(file + " holds a damaged certificate", damaged);
+        }
+    }
+
+    private Path latest(String nodeName) {
+        return folder.resolve(LATEST_FOLDER).resolve(nodeName + ".pem");
     }
 
     public static void checkNodeName(String nodeName) {

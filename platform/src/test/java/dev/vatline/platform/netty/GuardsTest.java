@@ -2,12 +2,14 @@ package dev.vatline.platform.netty;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Peer;
 import dev.vatline.platform.tls.Authority;
 import dev.vatline.platform.tls.Tls;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.net.InetSocketAddress;
@@ -26,8 +28,10 @@ class GuardsTest extends TwoNodes {
         Path elsewhere = folder.resolve("elsewhere");
         Authority.Issued stranger =
                 Authority.create(elsewhere, Instant.now()).issue("ann", List.of(), elsewhere, Instant.now());
-        dial(stranger.load()).send(numbered(1, 4));
+        Connection refused = dial(stranger.load());
+        refused.send(numbered(1, 4));
         assertThat(annHeard.reason()).isEqualTo("the other side's certificate is not from this cluster's authority");
+        assertThat(refused.wasUntrusted()).isTrue();
 
         var heard = new Inbox();
         var connection = new NettyConnection(annLoop, heard);
@@ -111,5 +115,15 @@ class GuardsTest extends TwoNodes {
                 "\uFEFF\r\n" + Files.readString(folder.resolve("authority.pem")).replace("\n", "\r\n"));
         dial(Tls.forClient(withWindowsHabits)).send(numbered(1, 4));
         assertThat(numberOf(arrival().inbox().next())).isEqualTo(1);
+    }
+
+    @Test
+    void tcpWaitsLongerForASlowReaderThanTheMinuteThatItIsPromised() {
+        var channel = Sockets.dialling();
+        Sockets.tune(channel);
+        Integer millis = channel.config().getOption(EpollChannelOption.TCP_USER_TIMEOUT);
+        channel.unsafe().closeForcibly();
+        assumeTrue(millis != null, "only Linux has the option");
+        assertThat(millis).isGreaterThan(60_000);
     }
 }

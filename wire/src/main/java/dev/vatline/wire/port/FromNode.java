@@ -47,6 +47,9 @@ public sealed interface FromNode {
 
     record Pong() implements FromNode {}
 
+    /** What a node that is not in the map has in its own configuration. A {@link Refused} follows. */
+    record Outsider(String name, String region) implements FromNode {}
+
     /** Answers {@link ToNode.Administer}. */
     record Administered(long id, byte[] reply) implements FromNode {}
 
@@ -65,6 +68,7 @@ public sealed interface FromNode {
             case Pong _ -> out.tag(3);
             case Administered(long id, byte[] reply) -> out.tag(4).number(id).bytes(reply);
             case MapChanged(ClusterMap map) -> map.write(out.tag(5));
+            case Outsider(String name, String region) -> out.tag(7).text(name).text(region);
             case Redirect(int leader) -> out.tag(6).number(leader + 1L);
         }
         return out.finish();
@@ -82,6 +86,7 @@ public sealed interface FromNode {
             case 4 -> new Administered(in.number(), in.bytes());
             case 5 -> new MapChanged(ClusterMap.read(in));
             case 6 -> new Redirect(in.count() - 1);
+            case 7 -> new Outsider(in.text(), in.text());
             default -> throw Decoder.unknown("message from a node", tag);
         });
     }

@@ -18,7 +18,20 @@ public sealed interface ToClient {
     record Numbered(long number, Event event) implements ToClient {}
 
     /** This incarnation is over. The kernel ignores the rest of the connection. */
-    record Ended(String reason) implements ToClient {}
+    record Ended(Cause cause, String reason) implements ToClient {}
+
+    /** Why an incarnation is over. */
+    enum Cause {
+        /** It passed a cap. It has been told of every request that was saved, and the others never run. */
+        CUT,
+        LEFT,
+        EXPIRED,
+        TAKEN_OVER,
+        /** The client has seen what the kernel has no record of. */
+        LOST_HISTORY,
+        /** The client broke this protocol. */
+        BREACH
+    }
 
     /**
      * Another connection of this incarnation has attached, perhaps one that the client had given up and whose packets were
@@ -42,7 +55,8 @@ public sealed interface ToClient {
             case Attached(long savedRequest) -> out.tag(0).number(savedRequest);
             case Saved(long request) -> out.tag(1).number(request);
             case Numbered(long number, Event event) -> event.write(out.tag(2).number(number));
-            case Ended(String reason) -> out.tag(3).text(reason);
+            case Ended(Cause cause, String reason) ->
+                out.tag(3).number(cause.ordinal()).text(reason);
             case Displaced _ -> out.tag(4);
             case Slowed _ -> out.tag(5);
         }
@@ -54,7 +68,7 @@ public sealed interface ToClient {
             case 0 -> new Attached(in.number());
             case 1 -> new Saved(in.number());
             case 2 -> new Numbered(in.number(), Event.read(in));
-            case 3 -> new Ended(in.text());
+            case 3 -> new Ended(Cause.values()[in.below(Cause.values().length)], in.text());
             case 4 -> new Displaced();
             case 5 -> new Slowed();
             default -> throw Decoder.unknown("kernel message", tag);
