@@ -34,6 +34,14 @@ public interface Connection {
         return false;
     }
 
+    /**
+     * Whether the other machine may have stopped acknowledging bytes. One that is only slow to read them has not. Call
+     * it on the connection's loop.
+     */
+    default boolean mayBeUnreachable() {
+        return true;
+    }
+
     /** Whether it closed because the other side's certificate was not accepted. */
     default boolean wasUntrusted() {
         return false;

@@ -144,15 +144,30 @@ public final class InjectedLink extends ChannelDuplexHandler {
         endInput(context);
     }
 
+    /** Whether a partition is holding bytes, which the real socket knows nothing of. */
+    public boolean isCut() {
+        return (out.cut() && !outward.isEmpty()) || (in.cut() && !inward.isEmpty());
+    }
+
+    @Override
+    public void channelRegistered(ChannelHandlerContext context) {
+        arm(context, System.nanoTime());
+        context.fireChannelRegistered();
+    }
+
+    /** A channel that is still open is moving to another loop. */
     @Override
     public void channelUnregistered(ChannelHandlerContext context) {
         if (timer != null) {
             timer.cancel(false);
+            timer = null;
         }
-        outward.takeAll().forEach(InjectedLink::drop);
-        inward.takeAll().forEach(InjectedLink::drop);
-        while (!heldBack.isEmpty()) {
-            heldBack.remove().tryFailure(new ClosedChannelException());
+        if (!context.channel().isOpen()) {
+            outward.takeAll().forEach(InjectedLink::drop);
+            inward.takeAll().forEach(InjectedLink::drop);
+            while (!heldBack.isEmpty()) {
+                heldBack.remove().tryFailure(new ClosedChannelException());
+            }
         }
         context.fireChannelUnregistered();
     }

@@ -8,19 +8,18 @@ import dev.vatline.platform.tls.Tls;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A connection that a port took. It is one of the port's strangers until it is admitted. */
 final class AcceptedConnection extends NettyConnection implements Accepted {
-    private final Channel channel;
     private final Acceptor acceptor;
     private final Strangers strangers;
     private final AtomicBoolean stranger = new AtomicBoolean(true);
     private volatile Peer peer = new Peer.Client();
 
-    AcceptedConnection(Channel channel, NettyLoop loop, Acceptor acceptor, Strangers strangers) {
-        super(loop, null);
-        this.channel = channel;
+    AcceptedConnection(NettyLoop handshakes, NettyLoop home, Acceptor acceptor, Strangers strangers) {
+        super(handshakes, home, null);
         this.acceptor = acceptor;
         this.strangers = strangers;
     }
@@ -49,24 +48,16 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
 
     @Override
     public void moveTo(Loop loop, Listener listener) {
-        NettyLoop next = NettyLoop.of(loop);
-        if (hasEnded()) {
-            listen(null);
-            next.execute(() -> listener.closed(this, reason()));
-        } else if (next.isCurrentThread()) {
-            listen(listener);
-        } else {
-            suspend(() -> channel.deregister().addListener(_ -> leave(next, listener)));
-        }
+        move(NettyLoop.of(loop), () -> listener);
     }
 
     @Override
-    void secured(Channel secured) {
+    Supplier<Listener> secured(Channel secured) {
         peer = Tls.peerOf(secured.pipeline().get(SslHandler.class).engine().getSession());
         if (peer instanceof Peer.Node) {
             admit();
         }
-        listen(acceptor.accepted(this));
+        return () -> acceptor.accepted(this);
     }
 
     @Override
@@ -95,19 +86,6 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
     private void leaveStrangers() {
         if (stranger.getAndSet(false)) {
             strangers.remove(this);
-        }
-    }
-
-    private void leave(NettyLoop next, Listener listener) {
-        // Netty tells of a close in a task, which must run on the old loop before the new one takes over.
-        channel.eventLoop().execute(() -> handTo(next, () -> arrive(next, listener)));
-    }
-
-    private void arrive(NettyLoop next, Listener listener) {
-        if (channel.isOpen()) {
-            next.eventLoop().register(channel).addListener(done -> resume(listener, !done.isSuccess()));
-        } else {
-            resume(listener, true);
         }
     }
 }

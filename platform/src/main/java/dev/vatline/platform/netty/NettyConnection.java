@@ -2,6 +2,7 @@ package dev.vatline.platform.netty;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.inject.InjectedLink;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -9,8 +10,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,9 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     /** When bytes last came of a packet that an intake has admitted. */
     long readNanos;
 
+    /** Where the listener first hears of it. Its handshake may be on another loop. */
+    private final NettyLoop home;
+
     private volatile NettyLoop loop;
     private volatile boolean closing;
     private volatile boolean ended;
@@ -53,8 +59,9 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private boolean inactive;
     private int writingBytes;
 
-    NettyConnection(NettyLoop loop, @Nullable Listener listener) {
-        this.loop = loop;
+    NettyConnection(NettyLoop handshakes, NettyLoop home, @Nullable Listener listener) {
+        loop = handshakes;
+        this.home = home;
         this.listener = listener;
     }
 
@@ -69,6 +76,16 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     @Override
     public final long backlogBytes() {
         return ended ? 0 : writer.backlogBytes();
+    }
+
+    @Override
+    public final boolean mayBeUnreachable() {
+        if (!loop.isCurrentThread() || suspended || channel == null) {
+            // It is still being made, and that has deadlines of its own.
+            return false;
+        }
+        InjectedLink injected = channel.pipeline().get(InjectedLink.class);
+        return (injected != null && injected.isCut()) || Sockets.mayBeUnreachable(channel);
     }
 
     @Override
@@ -91,9 +108,11 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         }
     }
 
-    /** The TLS handshake is over. */
-    void secured(Channel channel) {
+    /** The TLS handshake is over. Returns what gives the listener, on the home loop. */
+    Supplier<Listener> secured(Channel channel) {
         reader.admit();
+        Listener dialler = Objects.requireNonNull(listener);
+        return () -> dialler;
     }
 
     /** The channel is gone, and the listener is about to hear of it. */
@@ -102,10 +121,6 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     final ChannelHandler attach(Channel attached) {
         channel = attached;
         return new Events();
-    }
-
-    final void listen(@Nullable Listener next) {
-        listener = next;
     }
 
     final String reason() {
@@ -133,22 +148,40 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         }
     }
 
-    /** Stops reading, writing and delivering, and runs {@code then} in a later round, when no write is under way. */
-    final void suspend(Runnable then) {
-        suspended = true;
-        afterWrites = then;
-        pauseReading(true);
-        runAfterWrites();
+    /** Gives the connection to a loop, which then asks for its listener. Call it on the present loop. */
+    final void move(NettyLoop next, Supplier<Listener> newListener) {
+        if (ended) {
+            listener = null;
+            next.execute(() -> newListener.get().closed(this, reason()));
+        } else if (next.isCurrentThread()) {
+            listener = newListener.get();
+        } else {
+            Channel moving = Objects.requireNonNull(channel);
+            suspended = true;
+            afterWrites = () -> moving.deregister().addListener(_ -> leave(moving, next, newListener));
+            pauseReading(true);
+            runAfterWrites();
+        }
     }
 
-    /** Must be the last thing that the old loop does with this connection. */
-    final void handTo(NettyLoop next, Runnable first) {
-        loop = next;
-        next.execute(first);
+    /** Netty tells of a close in a task, which must run on the old loop before the new one takes over. */
+    private void leave(Channel moving, NettyLoop next, Supplier<Listener> newListener) {
+        moving.eventLoop().execute(() -> {
+            loop = next;
+            next.execute(() -> arrive(moving, newListener));
+        });
     }
 
-    final void resume(Listener next, boolean channelIsGone) {
-        listener = next;
+    private void arrive(Channel moving, Supplier<Listener> newListener) {
+        if (moving.isOpen()) {
+            loop.eventLoop().register(moving).addListener(done -> resume(newListener, !done.isSuccess()));
+        } else {
+            resume(newListener, true);
+        }
+    }
+
+    private void resume(Supplier<Listener> newListener, boolean channelIsGone) {
+        listener = newListener.get();
         inactive |= channelIsGone;
         suspended = false;
         writeDue.set(false);
@@ -226,7 +259,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         writer.discard();
         ending();
         // Never from inside a call that the listener's owner is making.
-        loop.execute(() -> {
+        (secured ? loop : home).execute(() -> {
             if (listener != null) {
                 listener.closed(this, reason());
             }
@@ -315,7 +348,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
                 if (handshake.isSuccess()) {
                     secured = true;
                     requestWrite();
-                    secured(context.channel());
+                    move(home, secured(context.channel()));
                 } else {
                     failed(handshake.cause());
                 }

@@ -5,6 +5,7 @@ import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Network;
+import dev.vatline.platform.Precedence;
 import dev.vatline.platform.inject.InjectedLink;
 import dev.vatline.platform.inject.Injection;
 import dev.vatline.platform.tls.Tls;
@@ -12,6 +13,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public final class NettyNetwork implements Network {
 
     private final Tls tls;
     private final @Nullable Injection injection;
+    private final @Nullable NettyLoop handshakes;
 
     public NettyNetwork(Tls tls) {
         this(tls, null);
@@ -29,15 +32,22 @@ public final class NettyNetwork implements Network {
 
     /** With an injection, its delay, loss and partitions apply to the connections that this side dials. */
     public NettyNetwork(Tls tls, @Nullable Injection injection) {
+        this(tls, injection, null);
+    }
+
+    /** With a loop for handshakes, a connection reaches its own loop only when it is ready for packets. */
+    public NettyNetwork(Tls tls, @Nullable Injection injection, @Nullable NettyLoop handshakes) {
+        this.handshakes = handshakes;
         this.tls = tls;
         this.injection = injection;
     }
 
     @Override
     public Port listen(Address address, Loop loop, Acceptor acceptor) {
-        NettyLoop owner = NettyLoop.of(loop);
-        return new NettyPort(tls, owner, acceptor, new Strangers(owner, Strangers.MOST, Strangers.WAIT_NANOS))
-                .bind(address);
+        NettyLoop home = NettyLoop.of(loop);
+        NettyLoop first = Objects.requireNonNullElse(handshakes, home);
+        Strangers strangers = new Strangers(first, Strangers.MOST, Strangers.WAIT_NANOS);
+        return NettyPort.secure(tls, first, home, acceptor, strangers).bind(address);
     }
 
     /** Listens for another protocol. The taker gets each socket on the loop, before it is registered with any. */
@@ -47,11 +57,17 @@ public final class NettyNetwork implements Network {
 
     @Override
     public Connection dial(Address address, Loop loop, Connection.Listener listener) {
-        NettyLoop owner = NettyLoop.of(loop);
-        var connection = new NettyConnection(owner, listener);
+        return dial(address, Precedence.CLIENT, loop, listener);
+    }
+
+    @Override
+    public Connection dial(Address address, Precedence precedence, Loop loop, Connection.Listener listener) {
+        NettyLoop home = NettyLoop.of(loop);
+        NettyLoop owner = Objects.requireNonNullElse(handshakes, home);
+        var connection = new NettyConnection(owner, home, listener);
         var resolved = new AtomicReference<InetSocketAddress>();
         Runnable resolve = () -> resolved.set(new InetSocketAddress(address.host(), address.port()));
-        Runnable connect = () -> connect(connection, owner, address, resolved.get());
+        Runnable connect = () -> connect(connection, precedence, owner, address, resolved.get());
         if (NetUtil.isValidIpV4Address(address.host())) {
             resolve.run();
             owner.execute(connect);
@@ -62,7 +78,11 @@ public final class NettyNetwork implements Network {
     }
 
     private void connect(
-            NettyConnection connection, NettyLoop loop, Address address, @Nullable InetSocketAddress remote) {
+            NettyConnection connection,
+            Precedence precedence,
+            NettyLoop loop,
+            Address address,
+            @Nullable InetSocketAddress remote) {
         if (connection.hasEnded()) {
             return;
         }
@@ -82,7 +102,7 @@ public final class NettyNetwork implements Network {
         if (injection != null) {
             channel.pipeline().addLast(new InjectedLink(injection, address, Sockets.UNACKNOWLEDGED_MILLIS));
         }
-        channel.pipeline().addLast(tls.dialling(channel.alloc()), connection.attach(channel));
+        channel.pipeline().addLast(tls.dialling(channel.alloc(), precedence), connection.attach(channel));
         loop.eventLoop().register(channel).addListener(registered -> {
             if (!registered.isSuccess()) {
                 connection.abort(Reasons.of(registered.cause()));

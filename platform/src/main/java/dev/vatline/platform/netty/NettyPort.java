@@ -2,6 +2,7 @@ package dev.vatline.platform.netty;
 
 import dev.vatline.base.Address;
 import dev.vatline.platform.Acceptor;
+import dev.vatline.platform.HandshakeQueue;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.tls.Tls;
 import io.netty.channel.Channel;
@@ -26,12 +27,14 @@ final class NettyPort extends ChannelInboundHandlerAdapter implements Network.Po
     private final NettyLoop loop;
     private final Consumer<Channel> taker;
 
-    NettyPort(Tls tls, NettyLoop loop, Acceptor acceptor, Strangers strangers) {
-        this(loop, channel -> {
-            var connection = new AcceptedConnection(channel, loop, acceptor, strangers);
+    /** Accepts and shakes hands on one loop, and gives each connection to the acceptor on another, or on the same. */
+    static NettyPort secure(Tls tls, NettyLoop handshakes, NettyLoop home, Acceptor acceptor, Strangers strangers) {
+        HandshakeQueue queue = new HandshakeQueue(handshakes);
+        return new NettyPort(handshakes, channel -> {
+            var connection = new AcceptedConnection(handshakes, home, acceptor, strangers);
             strangers.add(connection);
-            channel.pipeline().addLast(tls.accepting(channel.alloc()), connection.attach(channel));
-            loop.eventLoop().register(channel);
+            channel.pipeline().addLast(new HandshakeTurn(tls, queue), connection.attach(channel));
+            handshakes.eventLoop().register(channel);
         });
     }
 

@@ -10,6 +10,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -30,6 +31,7 @@ final class Sockets {
     /** Merely asking Netty would make the JVM warn of native access, in a client that has no library to load. */
     private static final boolean EPOLL = Sockets.class.getResource(EPOLL_LIBRARY) != null && Epoll.isAvailable();
 
+    private static final int UNREACHABLE_MILLIS = 3_000;
     private static final int TCP = 6;
     private static final ChannelOption<Integer> LONGEST_RETRY_MILLIS =
             new IntegerUnixChannelOption("TCP_RTO_MAX_MS", TCP, 44);
@@ -50,6 +52,15 @@ final class Sockets {
 
     static Channel dialling() {
         return EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    }
+
+    /** Whether TCP is sending something again and hears nothing back. Only Linux says, so elsewhere it may be. */
+    static boolean mayBeUnreachable(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+            return true;
+        }
+        EpollTcpInfo tcp = socket.tcpInfo();
+        return tcp.retransmits() > 0 && tcp.lastAckRecv() > UNREACHABLE_MILLIS;
     }
 
     static void tune(Channel channel) {

@@ -1,6 +1,7 @@
 package dev.vatline.platform.tls;
 
 import dev.vatline.platform.Peer;
+import dev.vatline.platform.Precedence;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -15,7 +16,12 @@ import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +94,26 @@ public final class Tls {
         return nodeName;
     }
 
-    public SslHandler dialling(ByteBufAllocator allocator) {
-        return handler(dialling, allocator);
+    public SslHandler dialling(ByteBufAllocator allocator, Precedence precedence) {
+        SslHandler handler = handler(dialling, allocator);
+        if (precedence != Precedence.CLIENT) {
+            SSLParameters parameters = handler.engine().getSSLParameters();
+            parameters.setServerNames(List.of(new SNIHostName(serverName(precedence))));
+            handler.engine().setSSLParameters(parameters);
+        }
+        return handler;
+    }
+
+    /** What a dialler claims by the server's name in its first message, which can be read before any work is done. */
+    public static Precedence precedenceOf(@Nullable String serverName) {
+        return Stream.of(Precedence.values())
+                .filter(precedence -> serverName(precedence).equals(serverName))
+                .findFirst()
+                .orElse(Precedence.CLIENT);
+    }
+
+    private static String serverName(Precedence precedence) {
+        return precedence.name().toLowerCase(Locale.ROOT) + ".vatline.invalid";
     }
 
     public SslHandler accepting(ByteBufAllocator allocator) {

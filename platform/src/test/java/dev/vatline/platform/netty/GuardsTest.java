@@ -34,7 +34,7 @@ class GuardsTest extends TwoNodes {
         assertThat(refused.wasUntrusted()).isTrue();
 
         var heard = new Inbox();
-        var connection = new NettyConnection(annLoop, heard);
+        var connection = new NettyConnection(annLoop, annLoop, heard);
         var trusting = SslContextBuilder.forClient()
                 .endpointIdentificationAlgorithm(null)
                 .sslProvider(SslProvider.JDK)
@@ -78,7 +78,8 @@ class GuardsTest extends TwoNodes {
 
     @Test
     void aConnectionThatIsNotAdmittedInTimeIsClosed() throws Exception {
-        new NettyPort(bob, bobLoop, collecting(), new Strangers(bobLoop, 10, 50_000_000)).bind(address);
+        NettyPort.secure(bob, handshakes, bobLoop, collecting(), new Strangers(handshakes, 10, 50_000_000))
+                .bind(address);
         try (var silent = new Socket(address.host(), address.port())) {
             silent.setSoTimeout(5_000);
             assertThat(silent.getInputStream().readAllBytes()).hasSizeLessThan(100);
@@ -87,7 +88,8 @@ class GuardsTest extends TwoNodes {
 
     @Test
     void theOldestStrangerMakesRoomAndAdmittedConnectionsStay() throws Exception {
-        new NettyPort(bob, bobLoop, collecting(), new Strangers(bobLoop, 1, Long.MAX_VALUE / 4)).bind(address);
+        NettyPort.secure(bob, handshakes, bobLoop, collecting(), new Strangers(handshakes, 1, Long.MAX_VALUE / 4))
+                .bind(address);
         Connection node = dial(ann);
         Arrival admitted = arrival();
         node.send(numbered(1, 4));

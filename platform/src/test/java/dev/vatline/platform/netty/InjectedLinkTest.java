@@ -82,7 +82,7 @@ class InjectedLinkTest extends TwoNodes {
     private Connection dialUnder(Conditions conditions) throws Exception {
         set(conditions);
         listen(collecting());
-        return new NettyNetwork(ann, new Injection(folder.resolve("conditions"), "ann", "east"))
+        return new NettyNetwork(ann, new Injection(folder.resolve("conditions"), "ann", "east"), handshakes)
                 .dial(address, annLoop, annHeard);
     }
 

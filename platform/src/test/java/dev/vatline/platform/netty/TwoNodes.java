@@ -30,6 +30,7 @@ abstract class TwoNodes {
 
     final NettyLoop annLoop = NettyLoop.start("ann");
     final NettyLoop bobLoop = NettyLoop.start("bob");
+    final NettyLoop handshakes = NettyLoop.start("handshakes");
     final Inbox annHeard = new Inbox();
     private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
     Tls ann;
@@ -52,6 +53,7 @@ abstract class TwoNodes {
     void closeLoops() {
         annLoop.close();
         bobLoop.close();
+        handshakes.close();
     }
 
     Acceptor collecting() {
@@ -63,11 +65,11 @@ abstract class TwoNodes {
     }
 
     void listen(Acceptor acceptor) {
-        new NettyNetwork(bob).listen(address, bobLoop, acceptor);
+        new NettyNetwork(bob, null, handshakes).listen(address, bobLoop, acceptor);
     }
 
     Connection dial(Tls as) {
-        return new NettyNetwork(as).dial(address, annLoop, annHeard);
+        return new NettyNetwork(as, null, handshakes).dial(address, annLoop, annHeard);
     }
 
     Arrival arrival() throws InterruptedException {

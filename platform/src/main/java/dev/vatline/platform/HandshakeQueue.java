@@ -1,0 +1,49 @@
+package dev.vatline.platform;
+
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+
+/**
+ * Starts a port's handshakes one at a time, and rests after each for as long as it took. So a storm of them gets about
+ * half a core. Among equals the newest goes first, since the oldest is about to be given up. It belongs to its loop.
+ */
+public final class HandshakeQueue {
+    /** A process's first handshakes are slow because they load TLS, which is no reason to rest for long. */
+    private static final long LONGEST_REST_NANOS = 5_000_000;
+
+    private final Loop loop;
+    private final Map<Precedence, SequencedSet<Runnable>> waiting = new EnumMap<>(Precedence.class);
+    private boolean isActive;
+
+    public HandshakeQueue(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Returns a way to withdraw the handshake, for when its connection closes first. */
+    public Loop.Timer add(Precedence precedence, Runnable handshake) {
+        SequencedSet<Runnable> equals = waiting.computeIfAbsent(precedence, _ -> new LinkedHashSet<>());
+        equals.add(handshake);
+        if (!isActive) {
+            isActive = true;
+            loop.execute(this::startNext);
+        }
+        return () -> equals.remove(handshake);
+    }
+
+    private void startNext() {
+        for (SequencedSet<Runnable> equals : waiting.values()) {
+            if (!equals.isEmpty()) {
+                long startNanos = loop.steadyNanos();
+                try {
+                    equals.removeLast().run();
+                } finally {
+                    loop.schedule(Math.min(loop.steadyNanos() - startNanos, LONGEST_REST_NANOS), this::startNext);
+                }
+                return;
+            }
+        }
+        isActive = false;
+    }
+}

@@ -1,0 +1,46 @@
+package dev.vatline.platform.netty;
+
+import dev.vatline.platform.HandshakeQueue;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.tls.Tls;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.AbstractSniHandler;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Promise;
+import org.jspecify.annotations.Nullable;
+
+/** Holds an accepted connection's first TLS message until its turn in the queue, and then gives way to TLS. */
+final class HandshakeTurn extends AbstractSniHandler<Boolean> {
+    private static final int MOST_HELLO_BYTES = 16 << 10;
+
+    private final Tls tls;
+    private final HandshakeQueue queue;
+
+    HandshakeTurn(Tls tls, HandshakeQueue queue) {
+        super(MOST_HELLO_BYTES, Strangers.WAIT_NANOS / 1_000_000);
+        this.tls = tls;
+        this.queue = queue;
+    }
+
+    @Override
+    protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String serverName) {
+        context.channel().config().setAutoRead(false);
+        Promise<Boolean> hasTurn = context.executor().newPromise();
+        Loop.Timer place = queue.add(Tls.precedenceOf(serverName), () -> hasTurn.trySuccess(true));
+        context.channel().closeFuture().addListener(_ -> {
+            if (hasTurn.trySuccess(false)) {
+                place.cancel();
+            }
+        });
+        return hasTurn;
+    }
+
+    @Override
+    protected void onLookupComplete(
+            ChannelHandlerContext context, @Nullable String serverName, Future<Boolean> hasTurn) {
+        if (Boolean.TRUE.equals(hasTurn.getNow())) {
+            context.channel().config().setAutoRead(true);
+            context.pipeline().replace(this, "tls", tls.accepting(context.alloc()));
+        }
+    }
+}
