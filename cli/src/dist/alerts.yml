@@ -20,6 +20,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "One more failure would stop kernel {{ $labels.kernel }}." }
+      - alert: VatlineClockWrong
+        expr: abs(vatline_clock_error_seconds) > 1 or vatline_clock_agreed == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The clock of {{ $labels.instance }} disagrees with the others. Run vatline status." }
       - alert: VatlineConnectionOverloaded
         expr: vatline_overloaded_connections > 0
         for: 5m

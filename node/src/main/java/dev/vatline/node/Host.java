@@ -8,6 +8,7 @@ import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.store.DamageException;
+import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.Capture;
 import dev.vatline.node.charter.Charter;
@@ -33,6 +34,8 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
 
     /** Longer than a leader that has been replaced takes to find that out. */
     private static final long REOPEN_AFTER_NANOS = 2_000_000_000L;
+
+    private static final String AWAITS_TIME = "it waits for another node's clock to agree with this one's";
 
     final int group;
     final Capture capture;
@@ -174,6 +177,12 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                 driver == null ? null : driver.kernel().census());
     }
 
+    void timeBecameKnown() {
+        if (leadership != null && problem.equals(AWAITS_TIME)) {
+            lead(leadership);
+        }
+    }
+
     void handOver(Runnable then) {
         replica.handOver(then);
     }
@@ -209,6 +218,8 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                 Tuning tuning = node.tuning;
                 keeper = new Keeper(
                         granted, shard.loop, node.self, tuning.checkInMillis(), tuning.deadAfterMillis(), node.steward);
+            } else if (!node.time.isGoodFor(node.self.charter().layout().replicas())) {
+                problem = AWAITS_TIME;
             } else {
                 Kernel kernel = node.opener.open(group, granted.rows(), node.tuning.kernel());
                 driver = new KernelDriver(
@@ -216,6 +227,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                         kernel,
                         granted,
                         shard.loop,
+                        node.time,
                         this,
                         new Recorder(self, group, shard.loop, shard.meters, shard.tracer));
             }
@@ -224,6 +236,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         }
         if (isServing()) {
             LOG.info("Leading {} in term {}", Charter.show(group), term);
+            warnIfAhead();
             PeerMessage.Leader news = leader();
             node.shards.forEach(each -> each.loop.execute(() -> each.announce(news)));
         }
@@ -282,6 +295,13 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                 replica.handOver(() -> shard.hosts.reopen(this));
             }
         });
+    }
+
+    private void warnIfAhead() {
+        ClockReport.KernelTime time = new ClockReport.KernelTime(group, driver == null ? 0 : driver.aheadMillis());
+        if (time.isAhead()) {
+            LOG.warn("{}", time.describe());
+        }
     }
 
     private void tellResigned() {

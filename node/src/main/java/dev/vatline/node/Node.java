@@ -9,6 +9,8 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.clock.ClockComparison;
+import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Greeter;
@@ -46,6 +48,8 @@ public final class Node implements Acceptor {
     final Steward steward;
     final Desk desk;
     final Clerk clerk;
+    final ClusterTime time;
+    final ClockComparison clocks;
 
     private final List<Channels> channels;
 
@@ -69,6 +73,8 @@ public final class Node implements Acceptor {
         steward = new Steward(this, first);
         desk = new Desk(first.loop, self, first.channels, seeds.nextLong());
         clerk = new Clerk(this);
+        time = new ClusterTime(first.loop);
+        clocks = new ClockComparison(first.loop, self, first.channels, time, this::timeBecameKnown);
     }
 
     /**
@@ -88,6 +94,7 @@ public final class Node implements Acceptor {
         Node node = new Node(self, tuning, machine, opener, bugs);
         node.shards.forEach(shard -> shard.loop.execute(shard::start));
         node.shards.getFirst().loop.execute(node.steward::start);
+        node.shards.getFirst().loop.execute(node.clocks::start);
         return node;
     }
 
@@ -170,9 +177,14 @@ public final class Node implements Acceptor {
     /** Hands over what this node leads, closes its connections and files, and then runs {@code then}. */
     public void stop(Runnable then) {
         shards.getFirst().loop.execute(steward::stop);
+        shards.getFirst().loop.execute(clocks::stop);
         this.<Boolean>onEachShard(
                 (shard, done) -> shard.handOver(() -> done.accept(true)),
                 _ -> this.<Boolean>onEachShard((shard, done) -> shard.stop(() -> done.accept(true)), _ -> then.run()));
+    }
+
+    private void timeBecameKnown() {
+        shards.forEach(shard -> shard.loop.execute(() -> shard.hosts.all().forEach(Host::timeBecameKnown)));
     }
 
     /** Every node puts a group on the same loop's number, so that its log's packets need no hand-off. */

@@ -3,6 +3,7 @@ package dev.vatline.node;
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Output;
+import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
@@ -155,7 +156,8 @@ final class Shard implements Channels.Events {
                 channels.packetsSent(),
                 hosts.all().stream().map(Host::report).toList(),
                 backlogs,
-                meters.read(tracer, channels.bytesSent(), node.machine.usage().get()));
+                meters.read(tracer, channels.bytesSent(), node.machine.usage().get()),
+                ClockReport.of(node.time, loop, drivers()));
     }
 
     void handOver(Runnable then) {

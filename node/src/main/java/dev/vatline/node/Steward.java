@@ -138,6 +138,7 @@ final class Steward implements Keeper.Outlet {
                         AdminRequest.decode(request),
                         reply -> sender.reply(new PeerMessage.Answer(id, reply.encode())));
             }
+            case PeerMessage.OfClocks clocks -> node.clocks.received(sender, clocks);
             case PeerMessage.Answer(long id, byte[] reply) -> node.desk.answered(id, AdminReply.decode(reply));
         }
     }

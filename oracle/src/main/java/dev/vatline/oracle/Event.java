@@ -75,6 +75,9 @@ public sealed interface Event {
     /** A table was measured, and may have at most {@code limit} entries at that moment. */
     record Counted(String table, long entries, long limit) implements Event {}
 
+    /** A sound clock read this during the step, and the vat's own may differ from it by at most {@code slackMillis}. */
+    record Timed(long trueMillis, long slackMillis) implements Event {}
+
     /** A program or its host saw for itself that something is wrong. */
     record Complained(String complaint) implements Event {}
 }

@@ -20,6 +20,7 @@ public final class Oracle {
     /** Every violation in a history that has come to rest: each send has had time to arrive, and each wait to end. */
     public static List<Violation> check(List<Step> history) {
         List<Violation> violations = new ArrayList<>();
+        checkTimes(history, violations);
         Facts facts = new Facts(history, violations::add);
         Deliveries.check(facts, violations::add);
         Order.check(facts, Causality.sort(facts, violations::add), violations::add);
@@ -40,6 +41,18 @@ public final class Oracle {
                 .flatMap(refs -> refs)
                 .filter(ref -> facts.follow(ref).end() == null)
                 .count();
+    }
+
+    private static void checkTimes(List<Step> history, List<Violation> violations) {
+        for (Step step : history) {
+            for (Event event : step.events()) {
+                if (event instanceof Event.Timed(long trueMillis, long slackMillis)
+                        && Math.abs(step.timeMillis() - trueMillis) > slackMillis) {
+                    violations.add(Violation.of(
+                            Rule.TIME, "{0} took {1} ms for {2} ms", step.vat(), trueMillis, step.timeMillis()));
+                }
+            }
+        }
     }
 
     private static void checkBooks(List<Step> history, List<Violation> violations) {

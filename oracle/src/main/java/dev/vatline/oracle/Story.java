@@ -83,6 +83,7 @@ public final class Story {
             case Event.Minted(long cents) -> "mints " + cents;
             case Event.Balance(String account, long cents) -> "has " + cents + " cents in " + account;
             case Event.Counted(String table, long entries, long _) -> "counts " + entries + " in " + table;
+            case Event.Timed(long trueMillis, long _) -> "runs at " + trueMillis + " ms by a sound clock";
             case Event.Complained(String complaint) -> "complains: " + complaint;
         };
     }

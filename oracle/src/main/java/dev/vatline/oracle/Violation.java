@@ -20,6 +20,8 @@ public record Violation(Rule rule, String detail, List<String> subjects) {
         RIGHT_RESULT,
         /** A continuation or a timer runs once, and only when it is due. */
         WAKING,
+        /** A vat's time is the true time. Timers, keys and sessions all go by it. */
+        TIME,
         MONEY,
         /** Nothing is seen before its cause. */
         CAUSALITY,

@@ -42,7 +42,12 @@ public interface Loop {
         return Math.floorDiv(steadyNanos(), 1_000_000);
     }
 
-    /** Since the epoch. It can jump either way. */
+    /** The steady clock, plus any time that a simulation has skipped. Programs' time goes by it, and no timeout does. */
+    default long elapsedMillis() {
+        return steadyMillis();
+    }
+
+    /** Since the epoch. It can jump either way, and be wrong by any amount. */
     long wallMillis();
 
     /** The same clock, as finely as it can be read. */

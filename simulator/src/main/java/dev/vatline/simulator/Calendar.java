@@ -14,11 +14,11 @@ import java.util.Objects;
 import java.util.TreeSet;
 
 /**
- * A world's wall time. To pass days cheaply it jumps every wall clock at once, from one deadline that a program has set
- * to just before the next. Steady clocks do not jump, so no connection or election notices.
+ * A world's wall time. To pass days cheaply it moves every wall clock and all elapsed time at once, from one deadline that
+ * a program has set to just before the next. Steady clocks do not jump, so no connection or election notices.
  */
 final class Calendar {
-    /** A kernel's driver looks at the wall clock every second, and then sleeps until the deadline itself. */
+    /** A kernel's driver looks at the time every second, and then sleeps until the deadline itself. */
     private static final long RUN_UP_MILLIS = 1_100;
 
     private final Engine engine;
@@ -77,6 +77,6 @@ final class Calendar {
 
     private void jump(long millis) {
         offsetMillis += millis;
-        processes.forEach(process -> process.jumpWall(millis));
+        processes.forEach(process -> process.skip(millis));
     }
 }

@@ -14,6 +14,11 @@ public enum Fault {
     PAUSE,
     /** A node's wall clock jumps by up to a minute, either way. */
     CLOCK_JUMP,
+    /**
+     * One node's wall clock, always the same one's, is wrong by seconds or by years. Often a node is killed at that
+     * moment, so that the clock is wrong through an election or a start.
+     */
+    WRONG_CLOCK,
     /** A node's process is killed. */
     CRASH,
     /** A node loses power at one of its next writes or syncs. Unsynced writes are lost or torn. */

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -22,19 +23,24 @@ import org.jspecify.annotations.Nullable;
  * to survive: synced data is lost only where there are three replicas, and only on one node until that has caught up.
  */
 public final class FaultSchedule {
+    public static final long MAX_CLOCK_JUMP_MILLIS = 60_000;
+
     private static final Duration SHORTEST = Duration.ofMillis(5);
     private static final Duration LONGEST = Duration.ofSeconds(15);
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(30);
-    private static final long MAX_CLOCK_JUMP_MILLIS = 60_000;
+    private static final Duration WORST_CLOCK_ERROR = Duration.ofDays(5_000);
+    private static final Duration LEAST_CLOCK_ERROR = Duration.ofSeconds(10);
     private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
 
     private final World world;
     private final SimulatedNetwork network;
     private final List<Fault> kinds;
+    private final boolean isReplicated;
     private final Duration meanGap;
     private final RandomGenerator random;
     private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
     private @Nullable SimulatedNode damaged;
+    private @Nullable SimulatedNode misclocked;
     private boolean isDamagePending;
     private boolean isStopped;
 
@@ -45,6 +51,7 @@ public final class FaultSchedule {
                 .filter(kind -> isReplicated || !kind.losesData())
                 .sorted()
                 .toList();
+        this.isReplicated = isReplicated;
         this.meanGap = meanGap;
         this.random = world.random();
         if (!this.kinds.isEmpty()) {
@@ -93,6 +100,7 @@ public final class FaultSchedule {
                 Duration jump = Duration.ofMillis(random.nextLong(-MAX_CLOCK_JUMP_MILLIS, MAX_CLOCK_JUMP_MILLIS));
                 during(() -> node.setClockError(jump), () -> node.setClockError(Duration.ZERO));
             }
+            case WRONG_CLOCK -> missetClock(node);
             case CRASH -> during(node::crash, node::restart);
             case POWER_LOSS ->
                 node.losePowerAtWrite(1 + random.nextInt(MAX_WRITES_BEFORE_POWER_LOSS), () -> later(node::restart));
@@ -109,6 +117,17 @@ public final class FaultSchedule {
                 isDamagePending = true;
                 later(() -> damage(node, _ -> node.restoreDisk(image)));
             }
+        }
+    }
+
+    /** A kernel with one replica may start by its own machine's clock, so there the error ends with the process. */
+    private void missetClock(SimulatedNode node) {
+        SimulatedNode culprit = Objects.requireNonNullElse(misclocked, node);
+        misclocked = culprit;
+        Duration error = between(LEAST_CLOCK_ERROR, WORST_CLOCK_ERROR).multipliedBy(random.nextInt(3) == 0 ? -1 : 1);
+        during(() -> culprit.setClockError(error, isReplicated), () -> culprit.setClockError(Duration.ZERO));
+        if (random.nextBoolean()) {
+            during(node::crash, node::restart);
         }
     }
 
@@ -180,10 +199,14 @@ public final class FaultSchedule {
         });
     }
 
-    /** Each factor of ten is as likely as any other. */
     private Duration upTo(Duration longest) {
-        double ratio = (double) longest.toNanos() / SHORTEST.toNanos();
-        return Duration.ofNanos((long) (SHORTEST.toNanos() * StrictMath.pow(ratio, random.nextDouble())));
+        return between(SHORTEST, longest);
+    }
+
+    /** Each factor of ten is as likely as any other. */
+    private Duration between(Duration shortest, Duration longest) {
+        double ratio = (double) longest.toNanos() / shortest.toNanos();
+        return Duration.ofNanos((long) (shortest.toNanos() * StrictMath.pow(ratio, random.nextDouble())));
     }
 
     private double oftenZero(double most) {

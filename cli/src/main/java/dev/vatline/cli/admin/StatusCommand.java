@@ -60,6 +60,7 @@ public final class StatusCommand implements Callable<Integer> {
             long mapVersion,
             boolean serving,
             List<String> problems,
+            List<String> notices,
             List<NodeRow> nodes,
             List<KernelRow> kernels) {}
 
@@ -103,6 +104,7 @@ public final class StatusCommand implements Callable<Integer> {
                 map.version(),
                 health.isServing(),
                 health.problems(),
+                health.notices(),
                 map.nodes().stream()
                         .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
                         .map(node -> row(node, health.node(node.id())))
@@ -143,6 +145,7 @@ public final class StatusCommand implements Callable<Integer> {
                 status.cluster, verdict, status.nodes.size(), status.kernels.size(), status.mapVersion);
         int most = all ? Integer.MAX_VALUE : MOST_ROWS;
         status.problems.stream().limit(most).forEach(problem -> System.out.println("  " + Labels.printable(problem)));
+        status.notices.stream().limit(most).forEach(notice -> System.out.println("  Note: " + notice));
         Columns nodes = new Columns("NODE", "REGION", "ADDRESS", "STATE", "LEADS", "CLIENTS", "VERSION", "UP FOR");
         status.nodes.stream().limit(most).forEach(node -> {
             NodeReport report = node.report;

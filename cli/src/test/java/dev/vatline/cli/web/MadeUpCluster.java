@@ -5,6 +5,7 @@ import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.telemetry.Usage;
@@ -91,7 +92,8 @@ final class MadeUpCluster {
                         0,
                         0,
                         0,
-                        Usage.NONE));
+                        Usage.NONE),
+                new ClockReport(true, 0, List.of()));
     }
 
     private static ReplicaReport replica(int kernel, @Nullable Census census) {

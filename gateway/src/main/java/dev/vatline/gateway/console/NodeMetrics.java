@@ -2,6 +2,7 @@ package dev.vatline.gateway.console;
 
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
+import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
@@ -36,6 +37,7 @@ final class NodeMetrics {
         writeUsage(report.vitals().usage(), out);
         out.gauge("vatline_map_version", "The version of the cluster's map that this node has.")
                 .add(report.mapVersion());
+        writeClock(report.clock(), out);
         writeReplicas(report.replicas(), out);
         writeTables(report.replicas(), out);
         writeBacklogs(report.backlogs(), mayName, out);
@@ -67,6 +69,16 @@ final class NodeMetrics {
         out.counter("vatline_allocated_bytes_total", "Bytes allocated on the heap.")
                 .add(usage.allocatedBytes());
         out.gauge("vatline_resident_bytes", "The process's resident memory.").add(usage.residentBytes());
+    }
+
+    private static void writeClock(ClockReport clock, Exposition out) {
+        out.gauge("vatline_clock_agreed", "Whether a majority of clocks have told this node the time.")
+                .add(clock.isAgreed() ? 1 : 0);
+        out.gauge("vatline_clock_error_seconds", "How far this machine's clock is ahead of the cluster's time.")
+                .addSeconds(clock.errorMillis() * 1000);
+        out.gauge("vatline_kernel_time_ahead_seconds", "How far a kernel's time is ahead of the cluster's.");
+        clock.kernels()
+                .forEach(time -> out.addSeconds(time.aheadMillis() * 1000, "kernel", Integer.toString(time.kernel())));
     }
 
     private static void writeReplicas(List<ReplicaReport> replicas, Exposition out) {

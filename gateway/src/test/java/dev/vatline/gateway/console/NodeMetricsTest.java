@@ -3,6 +3,7 @@ package dev.vatline.gateway.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.kernel.Backlog;
+import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
@@ -46,6 +47,15 @@ class NodeMetricsTest {
                         "vatline_commit_duration_seconds_count 16");
     }
 
+    @Test
+    void aWrongClockAndAKernelThatIsAheadAreInSeconds() {
+        assertThat(write(List.of(), _ -> true).lines())
+                .contains(
+                        "vatline_clock_agreed 1",
+                        "vatline_clock_error_seconds -90.5",
+                        "vatline_kernel_time_ahead_seconds{kernel=\"4\"} 2");
+    }
+
     private static String write(List<Backlog> backlogs, Predicate<String> mayName) {
         Vitals vitals = new Vitals(
                 "1.0",
@@ -60,7 +70,8 @@ class NodeMetricsTest {
                 0,
                 Usage.NONE);
         Exposition out = new Exposition();
-        NodeMetrics.write(new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals), mayName, out);
+        ClockReport clock = new ClockReport(true, -90_500, List.of(new ClockReport.KernelTime(4, 2_000)));
+        NodeMetrics.write(new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals, clock), mayName, out);
         return out.toString();
     }
 }

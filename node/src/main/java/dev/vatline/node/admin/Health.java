@@ -88,6 +88,9 @@ public final class Health {
             if (node.standing() == Standing.DRAINING) {
                 problems.add(node.name() + " is being drained");
             }
+            if (report != null && !report.clock().trouble().isEmpty()) {
+                problems.add(node.name() + " " + report.clock().trouble());
+            }
             if (report != null && report.mapVersion() != map.version()) {
                 problems.add("%s has version %d of the map, not %d"
                         .formatted(node.name(), report.mapVersion(), map.version()));
@@ -96,6 +99,15 @@ public final class Health {
         addProblems(reports.keepers(), problems);
         map.kernels().forEach(seat -> addProblems(seat, problems));
         return problems;
+    }
+
+    /** What an operator should know, but can neither mend nor wait out. */
+    public List<String> notices() {
+        return reports.nodes().stream()
+                .flatMap(node -> node.clock().kernels().stream())
+                .filter(ClockReport.KernelTime::isAhead)
+                .map(ClockReport.KernelTime::describe)
+                .toList();
     }
 
     private void addSilentNodes(List<String> problems) {

@@ -22,7 +22,8 @@ public record NodeReport(
         long packetsSent,
         List<ReplicaReport> replicas,
         List<Backlog> backlogs,
-        Vitals vitals) {
+        Vitals vitals,
+        ClockReport clock) {
     /** Adds the report of another of the same node's loops. */
     public NodeReport plus(NodeReport other) {
         return new NodeReport(
@@ -33,7 +34,8 @@ public record NodeReport(
                 packetsSent + other.packetsSent,
                 Stream.concat(replicas.stream(), other.replicas.stream()).toList(),
                 Stream.concat(backlogs.stream(), other.backlogs.stream()).toList(),
-                vitals.plus(other.vitals));
+                vitals.plus(other.vitals),
+                clock.plus(other.clock));
     }
 
     void write(Encoder out) {
@@ -43,6 +45,7 @@ public record NodeReport(
             to.flag(backlog.isPaced()).flag(backlog.isCut());
         });
         Records.write(vitals, out);
+        Records.write(clock, out);
     }
 
     static NodeReport read(Decoder in) {
@@ -54,6 +57,7 @@ public record NodeReport(
                 in.number(),
                 in.list(ReplicaReport::read),
                 in.list(from -> new Backlog(from.text(), from.count() - 1, from.number(), from.flag(), from.flag())),
-                Records.read(Vitals.class, in));
+                Records.read(Vitals.class, in),
+                Records.read(ClockReport.class, in));
     }
 }

@@ -4,8 +4,10 @@ import dev.vatline.base.MalformedException;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
+import dev.vatline.kernel.examine.Query;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.store.View;
+import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.platform.Loop;
 import dev.vatline.wire.session.Principal;
@@ -36,7 +38,7 @@ public final class KernelDriver {
 
     private static final long BACKLOG_POLL_NANOS = 10_000_000;
 
-    /** The wall clock can jump, so no sleep is longer. */
+    /** The cluster's time can jump, so no sleep is longer. */
     private static final long MAX_SLEEP_MILLIS = 1_000;
 
     /** How much input may wait in memory for a log that is not keeping up. */
@@ -74,6 +76,7 @@ public final class KernelDriver {
     private final Kernel kernel;
     private final Leadership leadership;
     private final Loop loop;
+    private final ClusterTime time;
     private final Outlet outlet;
     private final Recorder recorder;
     private final Gauges gauges;
@@ -95,11 +98,19 @@ public final class KernelDriver {
     private long alarmNanos;
     private long jamBulkNanos;
 
-    public KernelDriver(int id, Kernel kernel, Leadership leadership, Loop loop, Outlet outlet, Recorder recorder) {
+    public KernelDriver(
+            int id,
+            Kernel kernel,
+            Leadership leadership,
+            Loop loop,
+            ClusterTime time,
+            Outlet outlet,
+            Recorder recorder) {
         this.id = id;
         this.kernel = kernel;
         this.leadership = leadership;
         this.loop = loop;
+        this.time = time;
         this.outlet = outlet;
         this.recorder = recorder;
         gauges = new Gauges(loop, leadership, clients);
@@ -121,6 +132,12 @@ public final class KernelDriver {
 
     public Rows rows() {
         return leadership.rows();
+    }
+
+    /** How far the kernel's time, which never goes back, is ahead of the cluster's. */
+    public long aheadMillis() {
+        tell(_ -> {});
+        return Math.max(0, kernel.examine(Query.of()).timeMillis() - time.nowMillis(loop));
     }
 
     /** Whether no step is due and nothing is waiting to commit. */
@@ -254,7 +271,7 @@ public final class KernelDriver {
 
     private void hand(Consumer<Kernel> input) {
         if (!isStopped) {
-            kernel.setTime(loop.wallMillis(), loop.steadyMillis());
+            kernel.setTime(time.nowMillis(loop), loop.steadyMillis());
             input.accept(kernel);
             queueStep();
         }
@@ -290,7 +307,7 @@ public final class KernelDriver {
     }
 
     private void advance() {
-        kernel.setTime(loop.wallMillis(), loop.steadyMillis());
+        kernel.setTime(time.nowMillis(loop), loop.steadyMillis());
         gauges.startStep();
         gauges.respite.startStep(loop.steadyNanos(), gathering.isCommitting());
         boolean hasMoreWork = kernel.work(STEP_BUDGET);

@@ -92,6 +92,17 @@ public sealed interface PeerMessage {
     /** Tells the leading keeper that a group's members are now the replicas of this seat, from this charter. */
     record Settled(Seat seat, long charterVersion) implements ForNode {}
 
+    /** For comparing clocks. */
+    sealed interface OfClocks extends ForNode {}
+
+    /** @param askedMillis the asker's elapsed time, which the answer repeats */
+    record AskTime(long askedMillis) implements OfClocks {}
+
+    /** The sender's wall clock, and the time that a majority of clocks have given it. */
+    record TellTime(long askedMillis, long wallMillis, long agreedMillis) implements OfClocks {
+        public static final long NOT_AGREED = 0;
+    }
+
     /** An operator's request, passed on by the node that checked the token. */
     record Ask(long id, byte[] request) implements ForNode {}
 
@@ -135,6 +146,9 @@ public sealed interface PeerMessage {
             }
             case Counted(long charterVersion, long term) ->
                 out.tag(13).number(charterVersion).number(term);
+            case AskTime(long askedMillis) -> out.tag(40).number(askedMillis);
+            case TellTime time ->
+                out.tag(41).number(time.askedMillis).number(time.wallMillis).number(time.agreedMillis);
             case Ask(long id, byte[] request) -> out.tag(11).number(id).bytes(request);
             case Answer(long id, byte[] reply) -> out.tag(12).number(id).bytes(reply);
         }
@@ -189,6 +203,8 @@ public sealed interface PeerMessage {
             case 20 -> new Enlist(in.count());
             case 21 -> new Enlisted();
             case 22 -> new Funnel(in.count(), in.count());
+            case 40 -> new AskTime(in.number());
+            case 41 -> new TellTime(in.number(), in.number(), in.number());
             case Tags.RELAYED ->
                 new Relayed(in.count(), in.count(), in.flag(), in.flag() ? Lane.COPIES : Lane.LINKS, in.bytes());
             default -> throw Decoder.unknown("message between nodes", tag);

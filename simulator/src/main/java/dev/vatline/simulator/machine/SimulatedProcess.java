@@ -19,6 +19,7 @@ public final class SimulatedProcess {
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
     private LongSupplier workNanos = () -> 0;
     private long wallOffsetMillis;
+    private long skippedMillis;
     private Processor processor;
     private boolean paused;
     private boolean dead;
@@ -69,6 +70,12 @@ public final class SimulatedProcess {
 
     public boolean isDead() {
         return dead;
+    }
+
+    /** Lets time pass at a stroke. Only the steady clock, and so every timeout, takes no notice. */
+    public void skip(long millis) {
+        skippedMillis += millis;
+        jumpWall(millis);
     }
 
     public void jumpWall(long millis) {
@@ -192,6 +199,11 @@ public final class SimulatedProcess {
         @Override
         public long steadyNanos() {
             return processor.nowNanos();
+        }
+
+        @Override
+        public long elapsedMillis() {
+            return steadyMillis() + skippedMillis;
         }
 
         @Override

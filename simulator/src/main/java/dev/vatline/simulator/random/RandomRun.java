@@ -16,6 +16,7 @@ import dev.vatline.oracle.Step;
 import dev.vatline.oracle.Story;
 import dev.vatline.oracle.Violation;
 import dev.vatline.oracle.program.Actor;
+import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.FaultSchedule;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedClient;
@@ -27,8 +28,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Random programs on a whole simulated cluster, under faults. Then everything heals, and the oracle judges. */
 public final class RandomRun {
@@ -36,6 +41,9 @@ public final class RandomRun {
     private static final Duration LONGEST_TIMER = Duration.ofSeconds(70);
 
     private static final int MOST_ROUNDS = 60;
+
+    /** Clocks agree within a second, and a reading of one can take three. */
+    private static final Duration CLOCK_SLACK = Duration.ofSeconds(4);
 
     private final Setting setting;
     private final Recorder recorder = new Recorder();
@@ -68,7 +76,7 @@ public final class RandomRun {
     }
 
     private List<Violation> play() {
-        World world = plan().start();
+        World world = start(setting.plan());
         SplittableRandom dice = world.random();
         Operator operator = new Operator(world, setting);
         Outsider director = setUp(world, dice, operator);
@@ -109,11 +117,20 @@ public final class RandomRun {
         return judge(world, outsiders);
     }
 
-    private Plan plan() {
-        return setting.plan().wrapKernels((id, rows, programs, settings) -> {
-            Rows digested = new DigestedRows(id, rows);
-            return Kernel.open(id, digested, recorder.watch(programs, digested), settings);
-        });
+    /** Small jumps can hit a majority of the clocks, and then kernels follow them. */
+    private World start(Plan plan) {
+        Duration slack = CLOCK_SLACK.plusMillis(
+                setting.faults().contains(Fault.CLOCK_JUMP) ? FaultSchedule.MAX_CLOCK_JUMP_MILLIS : 0);
+        AtomicReference<@Nullable World> started = new AtomicReference<>();
+        Supplier<Optional<Event>> trueTime = () -> Optional.ofNullable(started.get())
+                .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
+        World world = plan.wrapKernels((id, rows, programs, settings) -> {
+                    Rows digested = new DigestedRows(id, rows);
+                    return Kernel.open(id, digested, recorder.watch(programs, digested, trueTime), settings);
+                })
+                .start();
+        started.set(world);
+        return world;
     }
 
     /** The turns before the cut and those of the restored cluster must make one right history. */
@@ -123,7 +140,7 @@ public final class RandomRun {
                     .map(backup -> {
                         isRestored = true;
                         return judge(
-                                plan().startingAt(world.now()).restoring(backup).start(), List.of());
+                                start(setting.plan().startingAt(world.now()).restoring(backup)), List.of());
                     })
                     .orElse(List.of());
         }

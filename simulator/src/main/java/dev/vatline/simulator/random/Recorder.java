@@ -14,6 +14,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Gathers the history of a run. A turn can run and then be lost, in a crash or with a deposed leader. So each turn also
@@ -52,11 +54,12 @@ final class Recorder {
         steps.add(step);
     }
 
-    Programs watch(Programs programs, Rows rows) {
+    Programs watch(Programs programs, Rows rows, Supplier<Optional<Event>> trueTime) {
         return delivery -> {
             Notes notes = new Notes(this, new ArrayList<>());
             Turn turn = ScopedValue.where(TURN, notes).call(() -> programs.run(delivery));
             if (!notes.events.isEmpty() && !(turn.outcome() instanceof Outcome.Failure)) {
+                trueTime.get().ifPresent(notes.events::add);
                 rows.insert(key(steps.size()), new byte[1]);
                 steps.add(new Step(delivery.vatName(), delivery.timeMillis(), notes.events));
             }

@@ -1,0 +1,55 @@
+package dev.vatline.node.admin;
+
+import dev.vatline.node.clock.ClusterTime;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.platform.Loop;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How a node's clock and its kernels' times compare with the cluster's time.
+ *
+ * @param isAgreed whether a majority of clocks have told it the time
+ * @param errorMillis how far its wall clock is ahead, or behind if negative
+ * @param kernels those that it leads
+ */
+public record ClockReport(boolean isAgreed, long errorMillis, List<KernelTime> kernels) {
+    /** A kernel's time never goes back, so it can be left ahead, and then runs at half speed. */
+    public record KernelTime(int kernel, long aheadMillis) {
+        public boolean isAhead() {
+            return aheadMillis > ClusterTime.TOLERANCE_MILLIS;
+        }
+
+        public String describe() {
+            return "kernel %d has a time that is %s. Its time and its timers run at half speed until the clocks catch up"
+                    .formatted(kernel, ClusterTime.showError(aheadMillis));
+        }
+    }
+
+    /** Of one loop's kernels. */
+    public static ClockReport of(ClusterTime time, Loop loop, List<KernelDriver> drivers) {
+        return new ClockReport(
+                time.isAgreed(),
+                time.wallErrorMillis(loop),
+                drivers.stream()
+                        .map(driver -> new KernelTime(driver.id(), driver.aheadMillis()))
+                        .toList());
+    }
+
+    /** What is wrong with the node's clock, or empty. */
+    String trouble() {
+        if (!isAgreed) {
+            return "has found no other clock that agrees with its own";
+        }
+        return Math.abs(errorMillis) > ClusterTime.TOLERANCE_MILLIS
+                ? "has a clock that is " + ClusterTime.showError(errorMillis)
+                : "";
+    }
+
+    ClockReport plus(ClockReport other) {
+        return new ClockReport(
+                isAgreed,
+                errorMillis,
+                Stream.concat(kernels.stream(), other.kernels.stream()).toList());
+    }
+}

@@ -1,0 +1,234 @@
+package dev.vatline.node.clock;
+
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.clock.ClusterTime.Basis;
+import dev.vatline.node.peer.Channels;
+import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.Sender;
+import dev.vatline.platform.Loop;
+import dev.vatline.wire.port.ClusterMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sets a node's {@link ClusterTime} from its own clock and those of a few peers: the nodes that it shares a replicated
+ * group with. So a node that can win an election can also learn the time, and the cost does not grow with the cluster.
+ *
+ * <p>It reads the clocks in rounds, and only readings of one round are counted together. Otherwise two clocks that were
+ * wrong at different times could make a majority.
+ */
+public final class ClockComparison {
+    private static final Logger LOG = LoggerFactory.getLogger(ClockComparison.class);
+    private static final long TICK_NANOS = 1_000_000_000;
+    private static final long ROUND_MILLIS = 3_000;
+    private static final long PERIOD_MILLIS = 10_000;
+
+    /** With this many, one wrong clock is outvoted. */
+    private static final int LEAST_CLOCKS = 3;
+
+    /** The only node of a cluster has nobody to ask, and believes a jump that has lasted this long. */
+    private static final long LONE_JUMP_MILLIS = 30_000;
+
+    /** @param askedMillis in elapsed time, as are all moments here */
+    private record Round(long askedMillis, long ownMillis, Set<Integer> peers, Map<Integer, ClockReading> answers) {
+        List<ClockReading> readings() {
+            List<ClockReading> readings = new ArrayList<>(answers.values());
+            readings.add(new ClockReading(ownMillis, ownMillis));
+            return readings;
+        }
+    }
+
+    private final Loop loop;
+    private final Self self;
+    private final Channels channels;
+    private final ClusterTime time;
+    private final Runnable whenKnown;
+    private @Nullable Round round;
+    private long nextRoundMillis = Long.MIN_VALUE;
+    private long ownMillis;
+    private long jumpedMillis;
+    private boolean isOwnWrong;
+    private boolean isStopped;
+
+    /** @param whenKnown runs when kernels that were waiting for the time may be able to start */
+    public ClockComparison(Loop loop, Self self, Channels channels, ClusterTime time, Runnable whenKnown) {
+        this.loop = loop;
+        this.self = self;
+        this.channels = channels;
+        this.time = time;
+        this.whenKnown = whenKnown;
+        ownMillis = time.offsetMillis();
+        jumpedMillis = loop.elapsedMillis();
+    }
+
+    public void start() {
+        tick();
+    }
+
+    public void stop() {
+        isStopped = true;
+    }
+
+    public void received(Sender sender, PeerMessage.OfClocks message) {
+        switch (message) {
+            case PeerMessage.AskTime(long askedMillis) -> {
+                long agreedMillis = time.isAgreed() ? time.nowMillis(loop) : PeerMessage.TellTime.NOT_AGREED;
+                sender.reply(new PeerMessage.TellTime(askedMillis, loop.wallMillis(), agreedMillis));
+                // The asker may have started just now, after this node's own question was lost.
+                if (!time.isAgreed()) {
+                    askAgain(sender.node());
+                }
+            }
+            case PeerMessage.TellTime answer -> count(sender.node(), answer);
+        }
+    }
+
+    private void tick() {
+        if (isStopped) {
+            return;
+        }
+        loop.schedule(TICK_NANOS, this::tick);
+        long nowMillis = loop.elapsedMillis();
+        long lastOwnMillis = ownMillis;
+        ownMillis = ClusterTime.wallOffsetMillis(loop);
+        if (Math.abs(ownMillis - lastOwnMillis) > ClusterTime.TOLERANCE_MILLIS) {
+            jumpedMillis = nowMillis;
+            nextRoundMillis = nowMillis;
+        }
+        Round ending = round;
+        if (ending != null && nowMillis - ending.askedMillis >= ROUND_MILLIS) {
+            round = null;
+            conclude(ending);
+        }
+        if (self.id() != ClusterMap.NOBODY && (nowMillis >= nextRoundMillis || (round == null && !time.isAgreed()))) {
+            begin(nowMillis);
+        }
+        if (round != null) {
+            round.peers.forEach(this::askAgain);
+        }
+        logOwnClock();
+    }
+
+    private void begin(long nowMillis) {
+        nextRoundMillis = nowMillis + PERIOD_MILLIS;
+        Set<Integer> peers = peers();
+        round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, peers, new TreeMap<>());
+        if (peers.isEmpty() && (!isOwnClockOff() || nowMillis - jumpedMillis >= LONE_JUMP_MILLIS)) {
+            set(ownMillis, Basis.AGREED);
+        }
+    }
+
+    /** Those that share a group with this node, and if they are too few, the next in the map. */
+    private Set<Integer> peers() {
+        Set<Integer> nodes = new TreeSet<>(Set.of(self.id()));
+        self.charter().seats().stream()
+                .map(ClusterMap.Seat::holders)
+                .filter(holders -> holders.contains(self.id()))
+                .forEach(nodes::addAll);
+        List<ClusterMap.Member> members = self.map().nodes();
+        nodes.removeIf(node -> members.get(node).standing() == ClusterMap.Standing.REMOVED);
+        for (int step = 1; step < members.size() && nodes.size() < LEAST_CLOCKS; step++) {
+            ClusterMap.Member next = members.get((self.id() + step) % members.size());
+            if (next.standing() != ClusterMap.Standing.REMOVED) {
+                nodes.add(next.id());
+            }
+        }
+        nodes.remove(self.id());
+        return nodes;
+    }
+
+    private void askAgain(int peer) {
+        if (round != null && round.peers.contains(peer) && !round.answers.containsKey(peer)) {
+            channels.send(peer, Lane.LINKS, new PeerMessage.AskTime(loop.elapsedMillis()), true);
+        }
+    }
+
+    private void count(int peer, PeerMessage.TellTime answer) {
+        long nowMillis = loop.elapsedMillis();
+        Round open = round;
+        if (open == null
+                || !open.peers.contains(peer)
+                || answer.askedMillis() < open.askedMillis
+                || nowMillis - answer.askedMillis() > ROUND_MILLIS) {
+            return;
+        }
+        open.answers.put(peer, ClockReading.of(answer.wallMillis(), answer.askedMillis(), nowMillis));
+        ClockMajority.among(open.readings(), majorityOf(open.peers.size() + 1)).ifPresent(this::follow);
+        if (!time.isAgreed() && answer.agreedMillis() != PeerMessage.TellTime.NOT_AGREED) {
+            // A majority has stood behind the peer's time, and some of its clocks may be down now.
+            ClockReading agreed = ClockReading.of(answer.agreedMillis(), answer.askedMillis(), nowMillis);
+            set(agreed.choose(ownMillis), Basis.AGREED);
+        }
+    }
+
+    /** Decides without the peers that have not answered, but never by one clock. */
+    private void conclude(Round ended) {
+        List<ClockReading> readings = ended.readings();
+        int quorum = Math.max(2, majorityOf(readings.size()));
+        Optional<ClockMajority> majority = ClockMajority.among(readings, quorum);
+        if (majority.isPresent()) {
+            follow(majority.get());
+        } else if (!time.isAgreed() && readings.size() >= LEAST_CLOCKS) {
+            // No clock is well set. A start needs some time, and the middle one is not at any single clock's mercy.
+            follow(new ClockMajority(readings, quorum));
+        } else if (time.basis() == Basis.UNCHECKED) {
+            List<String> others = ended.peers.stream()
+                    .map(peer -> self.nameOf(peer) + " " + show(ended.answers.get(peer)))
+                    .toList();
+            LOG.warn("No other clock agrees with this machine's: {}", String.join(", ", others));
+            long earliestMillis =
+                    readings.stream().mapToLong(ClockReading::mostMillis).reduce(time.offsetMillis(), Math::min);
+            set(earliestMillis, Basis.GUESSED);
+        }
+    }
+
+    private void follow(ClockMajority majority) {
+        if (!time.isAgreed() || majority.refutes(time.offsetMillis())) {
+            set(majority.reached().choose(ownMillis), Basis.AGREED);
+        }
+    }
+
+    private void set(long offsetMillis, Basis basis) {
+        Basis before = time.basis();
+        long jumpMillis = offsetMillis - time.offsetMillis();
+        if (before != Basis.UNCHECKED && Math.abs(jumpMillis) > ClusterTime.TOLERANCE_MILLIS) {
+            LOG.warn("Following most clocks, which have moved {}", ClusterTime.showError(jumpMillis));
+        }
+        time.set(offsetMillis, basis);
+        if (basis != before) {
+            whenKnown.run();
+        }
+    }
+
+    private void logOwnClock() {
+        if (isOwnClockOff() && !isOwnWrong) {
+            LOG.warn(
+                    "This machine's clock is {}. Kernels go by the cluster's time instead",
+                    ClusterTime.showError(ownMillis - time.offsetMillis()));
+        } else if (!isOwnClockOff() && isOwnWrong) {
+            LOG.info("This machine's clock agrees with the cluster's time again");
+        }
+        isOwnWrong = isOwnClockOff();
+    }
+
+    private boolean isOwnClockOff() {
+        return Math.abs(ownMillis - time.offsetMillis()) > ClusterTime.TOLERANCE_MILLIS;
+    }
+
+    private String show(@Nullable ClockReading reading) {
+        return reading == null ? "does not answer" : "is " + ClusterTime.showError(reading.mostMillis() - ownMillis);
+    }
+
+    private static int majorityOf(int clocks) {
+        return clocks / 2 + 1;
+    }
+}

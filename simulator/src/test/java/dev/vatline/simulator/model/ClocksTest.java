@@ -1,0 +1,244 @@
+package dev.vatline.simulator.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.simulator.Plan;
+import dev.vatline.simulator.SimulatedClient;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
+class ClocksTest {
+    private static final Duration TWO_DAYS = Duration.ofDays(2);
+    private static final Duration HOUR = Duration.ofHours(1);
+
+    private World world;
+    private Client client;
+    private Desk desk;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aLeaderWithAFastClockChangesNothingAndIsReported(int replicas) {
+        start(threeNodes().replicas(replicas));
+        SimulatedClient absent = world.clientProcess(
+                "absent", "east", options -> options.named("absent").onKernel(0));
+        absent.client().kernel();
+        absent.crash();
+        world.settle();
+        long sessions = world.census().sessions();
+
+        world.leaderOf(0).setClockError(Duration.ofDays(20));
+        world.run(Duration.ofMinutes(1));
+
+        assertUndisturbed();
+        assertThat(world.census().sessions()).isEqualTo(sessions);
+        assertThat(health().problems()).containsExactly("east-0 has a clock that is 480h ahead");
+        world.heal();
+        assertThat(health().problems()).isEmpty();
+        world.skip(HOUR);
+        assertThat(notes()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, -2})
+    void aNodeThatStartsWithAWrongClockLeadsByTheTrueTimeThoughAnotherIsDead(int days) {
+        start(threeNodes());
+        world.node("east-0").crash();
+        world.node("east-0").setClockError(Duration.ofDays(days));
+        world.skip(Duration.ofMinutes(30));
+        world.node("east-0").restart();
+        world.runUntil(world.node("east-0")::hasCaughtUp);
+        world.node("east-0").crash();
+        world.node("east-2").crash();
+        world.node("east-0").restart();
+        world.run(Duration.ofSeconds(5));
+        assertThat(health().problems()).contains("east-0 has a clock that is 48h " + (days > 0 ? "ahead" : "behind"));
+
+        world.node("east-2").restart();
+        world.run(Duration.ofSeconds(30));
+
+        assertThat(world.leaderOf(0)).isEqualTo(world.node("east-0"));
+        assertUndisturbed();
+    }
+
+    @Test
+    void clocksThatAreWrongOneAfterAnotherMakeNoMajority() {
+        start(threeNodes());
+        for (SimulatedNode node : world.nodes()) {
+            node.setClockError(TWO_DAYS);
+            world.run(Duration.ofSeconds(3));
+            node.setClockError(Duration.ZERO);
+        }
+
+        assertUndisturbed();
+    }
+
+    @Test
+    void clocksThatAreWrongInDifferentWaysMakeNoMajority() {
+        start(threeNodes());
+        world.node("east-0").setClockError(TWO_DAYS);
+        world.node("east-1").setClockError(TWO_DAYS.plus(HOUR));
+        world.run(Duration.ofSeconds(30));
+
+        assertUndisturbed();
+        assertThat(health().problems()).hasSize(2);
+    }
+
+    @Test
+    void aJumpOfMostClocksIsFollowed() {
+        start(threeNodes());
+        world.node("east-1").setClockError(TWO_DAYS);
+        world.node("east-2").setClockError(TWO_DAYS);
+        world.run(Duration.ofSeconds(12));
+
+        assertThat(notes()).hasSize(2);
+        assertThat(health().problems()).containsExactly("east-0 has a clock that is 48h behind");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void timersFireAfterAnOutageThoughOneClockComesBackWrong(int replicas) {
+        start(threeNodes().replicas(replicas));
+        desk.remind("next week", Duration.ofDays(7));
+        outage(HOUR.multipliedBy(2));
+
+        world.node("east-0").setClockError(Duration.ofDays(30));
+        world.nodes().forEach(SimulatedNode::restart);
+        world.settle();
+
+        assertThat(notes()).hasSize(2).last().asString().startsWith("an hour");
+        assertOnTime();
+    }
+
+    @Test
+    void twoClocksThatDisagreeAfterAnOutageStartNoKernelUntilOneIsSet() {
+        start(threeNodes());
+        outage(Duration.ofMinutes(1));
+        world.node("east-0").setClockError(TWO_DAYS);
+        world.node("east-0").restart();
+        world.node("east-1").restart();
+        world.run(Duration.ofSeconds(20));
+
+        assertThat(world.nodes()).allMatch(node -> node.drivers().isEmpty());
+        assertThat(health().problems()).contains("east-0 has found no other clock that agrees with its own");
+
+        world.heal();
+        assertUndisturbed();
+    }
+
+    @Test
+    void threeClocksThatAllDisagreeStartByTheMiddleOne() {
+        start(threeNodes());
+        outage(Duration.ofMinutes(1));
+        world.node("east-0").setClockError(TWO_DAYS);
+        world.node("east-1").setClockError(TWO_DAYS.negated());
+        world.nodes().forEach(SimulatedNode::restart);
+
+        assertUndisturbed();
+    }
+
+    @Test
+    void aSingleReplicaThatFindsNoPeerStartsByItsOwnClock() {
+        start(threeNodes().replicas(1));
+        outage(HOUR.multipliedBy(2));
+        world.node("east-0").restart();
+
+        assertThat(notes()).hasSize(2);
+        assertOnTime();
+    }
+
+    @Test
+    void theOnlyNodeOfAClusterBelievesOnlyAJumpThatLasts() {
+        start(threeNodes().nodesPerRegion(1).replicas(1));
+        SimulatedNode only = world.node("east-0");
+        only.setClockError(TWO_DAYS);
+        world.run(Duration.ofSeconds(25));
+        only.setClockError(Duration.ZERO);
+        world.run(Duration.ofMinutes(1));
+        assertUndisturbed();
+
+        only.setClockError(TWO_DAYS);
+        world.run(Duration.ofSeconds(35));
+        assertThat(notes()).hasSize(2);
+    }
+
+    /** The first release left a kernel so after its leader's clock had been ahead. */
+    @Test
+    void aKernelThatWasLeftAheadIsReportedAndSlowsDownUntilTheClocksCatchUp() {
+        start(threeNodes());
+        world.nodes().forEach(node -> node.setClockError(Duration.ofMinutes(1)));
+        world.run(Duration.ofSeconds(3));
+        desk.remind("soon", Duration.ofSeconds(10));
+        Instant ahead = client.await(desk.time());
+        outage(Duration.ZERO);
+        world.heal();
+
+        assertThat(client.await(desk.time())).isAfterOrEqualTo(ahead);
+        assertThat(health().notices()).anyMatch(notice -> notice.matches("kernel 0 has a time that is 5.s ahead.*"));
+        world.run(Duration.ofSeconds(9));
+        assertThat(notes()).hasSize(1);
+        world.run(Duration.ofSeconds(12));
+        assertThat(notes()).hasSize(2);
+        world.run(Duration.ofMinutes(2));
+        assertOnTime();
+        assertThat(health().notices()).isEmpty();
+    }
+
+    private static Plan threeNodes() {
+        return World.plan().regions("east");
+    }
+
+    private void start(Plan plan) {
+        world = plan.start();
+        client = world.clientProcess(
+                        "payer", "east", options -> options.named("payer").onKernel(0))
+                .client();
+        desk = client.await(
+                client.create("desk", Desk.class, Blueprint.of(Clerk.class).onKernel(0)));
+        desk.remind("an hour", HOUR);
+        client.await(pay());
+    }
+
+    private Promise<Void> pay() {
+        return client.once("invoice-1", () -> desk.note("paid"));
+    }
+
+    private void outage(Duration time) {
+        world.settle();
+        world.losePower();
+        world.skip(time);
+    }
+
+    private void assertUndisturbed() {
+        client.await(pay());
+        assertThat(notes()).containsExactly("paid");
+        assertOnTime();
+    }
+
+    private void assertOnTime() {
+        assertThat(client.await(desk.time())).isCloseTo(world.now(), within(100, ChronoUnit.MILLIS));
+    }
+
+    private List<String> notes() {
+        return client.await(desk.notes());
+    }
+
+    private Health health() {
+        return new Health(
+                (AdminReply.Reports) world.await(world.operator("east").ask(new AdminRequest.Status())));
+    }
+}
