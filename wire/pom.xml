@@ -8,7 +8,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>vatline-wire</artifactId>
-  <description>What clients, kernels and nodes say to each other.</description>
+  <description>What turns do, and what a client and its kernel say to each other.</description>
 
   <dependencies>
     <dependency>

@@ -1,9 +1,9 @@
 package dev.vatline.cli;
 
-import dev.vatline.base.Address;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.Folders;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

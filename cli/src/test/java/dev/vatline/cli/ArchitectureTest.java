@@ -43,18 +43,21 @@ class ArchitectureTest {
     private static final String MODULES = """
             api:
             oracle:
-            kernel:
-            runtime: api kernel
-            platform: kernel
-            log: kernel platform
-            node: api kernel runtime platform log
-            client: api kernel runtime platform
+            base:
+            wire: base
+            values: api base wire
+            kernel: base wire
+            runtime: api base wire values kernel
+            platform: base
+            log: base platform
+            node: api base wire values kernel runtime platform log
+            client: api base wire values runtime platform
             examples: api client
-            gateway: api kernel runtime platform node client
-            simulator: api oracle kernel runtime platform log node client
-            cluster: api kernel runtime platform log node client
-            bench: api oracle kernel runtime platform log node client examples simulator cluster
-            cli: api oracle kernel runtime platform log node client examples gateway simulator cluster bench
+            gateway: api base wire values kernel runtime platform node client
+            simulator: api oracle base wire values kernel runtime platform log node client
+            cluster: api base wire values kernel runtime platform log node client
+            bench: api oracle base wire values kernel runtime platform log node client examples simulator cluster
+            cli: api oracle base wire values kernel runtime platform log node client examples gateway simulator cluster bench
             """;
 
     private static final Set<String> IMPURE_METHODS = Set.of(
@@ -108,7 +111,9 @@ class ArchitectureTest {
 
     @Test
     void theKernelHasNoInputOutputThreadsClockOrRandomness() {
-        purity("dev.vatline.kernel..").forEach(rule -> rule.check(PRODUCT));
+        Stream.of("base", "wire", "kernel")
+                .flatMap(module -> purity("dev.vatline." + module + "..").stream())
+                .forEach(rule -> rule.check(PRODUCT));
     }
 
     @Test
@@ -130,6 +135,8 @@ class ArchitectureTest {
                         .onlyDependOnClassesThat()
                         .resideInAnyPackage(
                                 module,
+                                "dev.vatline.base..",
+                                "dev.vatline.wire..",
                                 "java.lang",
                                 "java.lang.invoke",
                                 "java.lang.runtime",

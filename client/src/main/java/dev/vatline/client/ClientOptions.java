@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
-import dev.vatline.base.Address;
 import dev.vatline.base.Limits;
+import dev.vatline.platform.Address;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;

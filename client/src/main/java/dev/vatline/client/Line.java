@@ -1,11 +1,11 @@
 package dev.vatline.client;
 
-import dev.vatline.base.Address;
 import dev.vatline.base.MalformedException;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
-import dev.vatline.wire.port.FromNode;
-import dev.vatline.wire.port.ToNode;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
 import java.util.HashSet;

@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
-import dev.vatline.base.Address;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,7 @@
 package dev.vatline.cluster;
 
-import dev.vatline.base.Address;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
 import dev.vatline.platform.inject.ConditionsFile;
 import dev.vatline.platform.inject.Party;

@@ -1,6 +1,6 @@
 package dev.vatline.cluster;
 
-import dev.vatline.base.Address;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.Party;
 import dev.vatline.platform.inject.Rule;

@@ -1,10 +1,10 @@
 package dev.vatline.cluster;
 
-import dev.vatline.base.Address;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Origin;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.ConditionsFile;
 import dev.vatline.platform.inject.Party;

@@ -1,7 +1,7 @@
 package dev.vatline.cluster;
 
-import dev.vatline.base.Address;
 import dev.vatline.node.NodeMain;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Party;
 import java.io.IOException;
 import java.io.UncheckedIOException;

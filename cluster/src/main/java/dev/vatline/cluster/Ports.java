@@ -1,6 +1,6 @@
 package dev.vatline.cluster;
 
-import dev.vatline.base.Address;
+import dev.vatline.platform.Address;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
-import dev.vatline.base.Address;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.examples.archive.Archive;
@@ -14,6 +13,7 @@ import dev.vatline.examples.settlement.Account;
 import dev.vatline.examples.settlement.Account.Position;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
+import dev.vatline.platform.Address;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.World;
 import java.nio.file.Path;

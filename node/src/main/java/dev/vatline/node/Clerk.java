@@ -13,7 +13,7 @@ import dev.vatline.node.charter.Keeper;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.Tracer;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -5,10 +5,10 @@ import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.FromNode;
-import dev.vatline.wire.port.FromNode.Cause;
-import dev.vatline.wire.port.ToNode;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.FromNode.Cause;
+import dev.vatline.platform.wire.ToNode;
 
 /** Reads a client's hello and checks its token, on the first loop. Only then does the client get a {@link ClientPort}. */
 final class Doorman implements Connection.Listener, TokenCheck.Asker {

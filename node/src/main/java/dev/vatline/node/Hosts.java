@@ -2,8 +2,8 @@ package dev.vatline.node;
 
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.peer.PeerMessage;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.vatline.node;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
-import dev.vatline.wire.port.FromNode.Cause;
+import dev.vatline.platform.wire.FromNode.Cause;
 
 /** Finds the token that a secret belongs to, on the first loop. */
 public final class TokenCheck {

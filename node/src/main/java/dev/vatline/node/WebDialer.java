@@ -1,7 +1,7 @@
 package dev.vatline.node;
 
-import dev.vatline.base.Address;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
@@ -9,7 +9,7 @@ import dev.vatline.platform.Pipe;
 import dev.vatline.platform.inject.Injection;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

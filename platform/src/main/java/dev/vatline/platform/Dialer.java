@@ -1,7 +1,5 @@
 package dev.vatline.platform;
 
-import dev.vatline.base.Address;
-
 /** Opens connections. */
 public interface Dialer {
     /** Returns at once. A failure to connect reaches the listener as a close. */

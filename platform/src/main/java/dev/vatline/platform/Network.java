@@ -1,7 +1,5 @@
 package dev.vatline.platform;
 
-import dev.vatline.base.Address;
-
 /** Opens connections and accepts them. */
 public interface Network extends Dialer {
     /** An open port. */

@@ -1,6 +1,5 @@
 package dev.vatline.simulator;
 
-import dev.vatline.base.Address;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Waiter;
 import dev.vatline.kernel.Census;
@@ -12,6 +11,7 @@ import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Peer;
 import dev.vatline.simulator.machine.Costs;
 import dev.vatline.simulator.network.Host;

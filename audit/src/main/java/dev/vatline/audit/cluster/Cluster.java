@@ -2,8 +2,8 @@ package dev.vatline.audit.cluster;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.vatline.base.Address;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.platform.Address;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

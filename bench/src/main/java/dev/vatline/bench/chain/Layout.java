@@ -2,7 +2,7 @@ package dev.vatline.bench.chain;
 
 import dev.vatline.bench.load.Mix;
 import dev.vatline.bench.load.Zipf;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

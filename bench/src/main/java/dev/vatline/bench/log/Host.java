@@ -1,11 +1,11 @@
 package dev.vatline.bench.log;
 
-import dev.vatline.base.Address;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.Peer;

@@ -1,10 +1,10 @@
 package dev.vatline.bench.log;
 
-import dev.vatline.base.Address;
 import dev.vatline.base.Rows;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
 import dev.vatline.log.ReplicaStatus;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.tls.Authority;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import dev.vatline.node.NodeMain;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;

@@ -1,13 +1,13 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.base.Address;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Labels;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.FromNode;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.FromNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Predicate;

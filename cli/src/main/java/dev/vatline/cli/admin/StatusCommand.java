@@ -11,7 +11,7 @@ import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Words;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;

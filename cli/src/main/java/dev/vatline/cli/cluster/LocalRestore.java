@@ -6,7 +6,7 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.node.backup.Manifest;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;

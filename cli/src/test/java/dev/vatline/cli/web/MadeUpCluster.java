@@ -1,6 +1,5 @@
 package dev.vatline.cli.web;
 
-import dev.vatline.base.Address;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
@@ -10,10 +9,11 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Seat;
-import dev.vatline.wire.port.ClusterMap.Standing;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

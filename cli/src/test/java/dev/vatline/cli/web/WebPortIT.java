@@ -3,11 +3,11 @@ package dev.vatline.cli.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.base.Address;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
+import dev.vatline.platform.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;

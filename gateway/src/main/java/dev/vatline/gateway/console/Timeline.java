@@ -2,8 +2,8 @@ package dev.vatline.gateway.console;
 
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.telemetry.Span;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

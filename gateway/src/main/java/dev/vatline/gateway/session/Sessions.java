@@ -7,7 +7,7 @@ import dev.vatline.gateway.web.Request;
 import dev.vatline.node.WebPort;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;

@@ -2,12 +2,12 @@ package dev.vatline.gateway.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.base.Address;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.TraceId;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Standing;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

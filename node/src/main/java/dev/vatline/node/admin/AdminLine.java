@@ -1,12 +1,12 @@
 package dev.vatline.node.admin;
 
-import dev.vatline.base.Address;
 import dev.vatline.base.MalformedException;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
-import dev.vatline.wire.port.FromNode;
-import dev.vatline.wire.port.ToNode;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

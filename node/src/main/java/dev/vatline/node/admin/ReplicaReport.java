@@ -4,7 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

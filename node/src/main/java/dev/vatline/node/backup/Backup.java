@@ -7,7 +7,7 @@ import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;

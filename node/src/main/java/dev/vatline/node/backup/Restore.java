@@ -6,7 +6,7 @@ import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -6,7 +6,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.charter.Labels;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.concurrent.CompletableFuture;
 
 /** The leader that one kernel is copied from. It is dialled directly, so that rows do not queue before calls on the nodes' links. */

@@ -1,11 +1,11 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.base.Address;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Seat;
-import dev.vatline.wire.port.ClusterMap.Standing;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,10 +1,10 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.base.Address;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.access.Token;
+import dev.vatline.platform.Address;
 
 /** A change to the charter that an operator asks for. Each is safe to ask for again when its answer was lost. */
 public sealed interface Amendment {

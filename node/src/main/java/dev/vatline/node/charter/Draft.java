@@ -1,9 +1,9 @@
 package dev.vatline.node.charter;
 
 import dev.vatline.node.access.Token;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,14 +1,14 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.base.Address;
 import dev.vatline.base.Names;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.runtime.Grant;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Seat;
-import dev.vatline.wire.port.ClusterMap.Standing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,7 +2,7 @@ package dev.vatline.node.charter;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 
 /** How a cluster spreads its kernels. It is fixed when the cluster is founded. */
 public record Layout(int replicas, Placement placement, int kernelsPerNode) {

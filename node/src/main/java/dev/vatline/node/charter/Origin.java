@@ -1,7 +1,7 @@
 package dev.vatline.node.charter;
 
 import dev.vatline.base.Names;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;

@@ -1,9 +1,9 @@
 package dev.vatline.node.charter;
 
 import dev.vatline.base.Names;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Seat;
-import dev.vatline.wire.port.ClusterMap.Standing;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

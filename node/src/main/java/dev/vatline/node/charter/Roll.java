@@ -1,8 +1,8 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Standing;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,10 +1,10 @@
 package dev.vatline.node.charter;
 
 import dev.vatline.node.access.Token;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.Topology;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Seat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

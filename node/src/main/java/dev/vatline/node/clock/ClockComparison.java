@@ -7,7 +7,7 @@ import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Sender;
 import dev.vatline.platform.Loop;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.vatline.node.config;
 
-import dev.vatline.base.Address;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.node.Tuning;
@@ -12,8 +11,9 @@ import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.PrivateFiles;
-import dev.vatline.wire.port.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Member;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;

@@ -1,8 +1,8 @@
 package dev.vatline.node.config;
 
-import dev.vatline.base.Address;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.tls.Tls;
 import java.net.URI;
 import java.nio.file.Path;

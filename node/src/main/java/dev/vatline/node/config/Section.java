@@ -1,7 +1,7 @@
 package dev.vatline.node.config;
 
-import dev.vatline.base.Address;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.platform.Address;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.vatline.node.peer;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.platform.Loop;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -2,7 +2,7 @@ package dev.vatline.node.peer;
 
 import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Loop;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

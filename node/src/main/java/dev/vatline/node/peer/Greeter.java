@@ -7,7 +7,7 @@ import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
-import dev.vatline.wire.port.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Member;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;

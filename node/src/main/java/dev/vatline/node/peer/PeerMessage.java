@@ -2,8 +2,8 @@ package dev.vatline.node.peer;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.wire.port.ClusterMap;
-import dev.vatline.wire.port.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 
 /** What nodes say to each other, one to a packet. After the first, any of them may be lost. */
 public sealed interface PeerMessage {

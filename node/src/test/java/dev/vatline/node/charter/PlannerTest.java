@@ -3,13 +3,13 @@ package dev.vatline.node.charter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.base.Address;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.runtime.Grant;
-import dev.vatline.wire.port.ClusterMap.Member;
-import dev.vatline.wire.port.ClusterMap.Seat;
-import dev.vatline.wire.port.ClusterMap.Standing;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;

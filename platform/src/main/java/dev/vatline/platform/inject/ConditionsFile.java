@@ -1,6 +1,6 @@
 package dev.vatline.platform.inject;
 
-import dev.vatline.base.Address;
+import dev.vatline.platform.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.vatline.platform.inject;
 
-import dev.vatline.base.Address;
+import dev.vatline.platform.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;

@@ -3,7 +3,7 @@ package dev.vatline.platform.inject;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.base.Address;
+import dev.vatline.platform.Address;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;

@@ -2,9 +2,9 @@ package dev.vatline.platform.netty;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.vatline.base.Address;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.tls.Authority;
 import dev.vatline.platform.tls.Tls;

@@ -1,7 +1,7 @@
 package dev.vatline.simulator.network;
 
-import dev.vatline.base.Address;
 import dev.vatline.platform.Acceptor;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Network;

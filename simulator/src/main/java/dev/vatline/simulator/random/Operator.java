@@ -1,6 +1,5 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.base.Address;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.node.access.Token;
@@ -13,6 +12,7 @@ import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.Address;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;

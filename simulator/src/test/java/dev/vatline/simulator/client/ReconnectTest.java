@@ -5,9 +5,9 @@ import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Promise;
-import dev.vatline.base.Address;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
 import dev.vatline.simulator.Fault;

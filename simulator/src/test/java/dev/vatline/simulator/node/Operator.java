@@ -6,8 +6,8 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.World;
-import dev.vatline.wire.port.ClusterMap;
 import java.time.Duration;
 import java.util.function.Predicate;
 

@@ -3,10 +3,10 @@ package dev.vatline.simulator.node;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
+import dev.vatline.platform.wire.FromNode;
+import dev.vatline.platform.wire.ToNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
-import dev.vatline.wire.port.FromNode;
-import dev.vatline.wire.port.ToNode;
 import java.util.ArrayList;
 import java.util.List;
 

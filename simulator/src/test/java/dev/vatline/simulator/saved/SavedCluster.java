@@ -1,6 +1,5 @@
 package dev.vatline.simulator.saved;
 
-import dev.vatline.base.Address;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
@@ -22,6 +21,7 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.telemetry.Usage;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
 import dev.vatline.runtime.VatRuntime;

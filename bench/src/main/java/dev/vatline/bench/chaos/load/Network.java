@@ -6,7 +6,7 @@ import dev.vatline.bench.chaos.program.Account;
 import dev.vatline.bench.chaos.program.Bank;
 import dev.vatline.bench.chaos.program.RecordingBank;
 import dev.vatline.client.Client;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package dev.vatline.bench.chaos.load;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.oracle.Step;
-import dev.vatline.wire.port.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.vatline.base;
+package dev.vatline.platform;
 
 /** Where a node listens. */
 public record Address(String host, int port) {

@@ -1,9 +1,9 @@
-package dev.vatline.wire.port;
+package dev.vatline.platform.wire;
 
-import dev.vatline.base.Address;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
+import dev.vatline.platform.Address;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

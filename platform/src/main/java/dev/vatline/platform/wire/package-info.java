@@ -1,2 +1,2 @@
 /** What a client and a node say to each other around a session: the greeting, and the cluster's map. */
-package dev.vatline.wire.port;
+package dev.vatline.platform.wire;

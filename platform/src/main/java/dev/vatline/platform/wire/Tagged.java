@@ -1,4 +1,4 @@
-package dev.vatline.wire.port;
+package dev.vatline.platform.wire;
 
 import java.util.Arrays;
 
