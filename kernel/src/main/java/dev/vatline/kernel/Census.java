@@ -9,6 +9,8 @@ package dev.vatline.kernel;
  * @param objectHandles c-list entries for objects and resolvers
  * @param heldFrames frames in inboxes, in places' queues and at the gate
  * @param unacknowledgedFrames frames in outboxes
+ * @param failures that nobody observed, and that have not been dismissed
+ * @param stalledTurns calls and steps that are parked, or wait behind one that is
  * @param anomalies frames that named something that does not exist, since this leader started. Zero among sound kernels.
  */
 public record Census(
@@ -25,6 +27,8 @@ public record Census(
         long heldFrames,
         long unacknowledgedFrames,
         long failures,
+        long parkedTurns,
+        long stalledTurns,
         long anomalies) {
     /** The entries that exist only for promises in flight. Zero at rest, once every promise has resolved. */
     public long promiseEntries() {

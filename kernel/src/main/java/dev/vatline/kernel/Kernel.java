@@ -4,6 +4,7 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.session.Principal;
@@ -82,11 +83,17 @@ public interface Kernel {
     /** The connections that have the most under way, largest first. */
     List<Backlog> backlogs(int limit);
 
-    /** The most recent failures that nobody observed, oldest first. */
+    /** All the failures that nobody observed, oldest first. There may be millions: {@link #examine} reads them by the page. */
     List<Unobserved> failures();
 
-    /** Delivers a failed message again. Returns false if there is no such failure, or it cannot be retried. */
-    boolean retry(long failure);
+    /** All the parked turns. */
+    List<ParkedTurn> parkedTurns();
+
+    /** Delivers the message of a failure or a parked turn again. Returns false if there is none. */
+    boolean retry(long id);
+
+    /** Ends a parked turn with a failure, and lets what waits behind it go on. Returns false if there is none. */
+    boolean fail(long parkedTurn, String reason);
 
     /** Forgets a failure. Returns false if there is none. */
     boolean dismiss(long failure);

@@ -14,6 +14,7 @@ import dev.vatline.kernel.store.Restored;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Stint;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.kernel.vat.Hosting;
@@ -69,6 +70,8 @@ final class Machine implements Kernel {
         if (!hasStarted) {
             hasStarted = true;
             protocol.links.resume();
+            // Programs on the class path are upgraded by restarting their nodes.
+            hosting.parking.parkedTurns.retryAll("");
             if (Restored.take(store)) {
                 hosting.clients.disownAll();
                 protocol.router.endStep();
@@ -206,9 +209,12 @@ final class Machine implements Kernel {
                         + store.size(Space.HELD)
                         + store.size(Space.PARKED)
                         + store.size(Space.OPEN_CALLS)
+                        + store.size(Space.STALLED_CALLS)
                         + store.size(Space.PACED_CALLS),
                 protocol.links.unacknowledgedFrames(),
                 store.size(Space.FAILURES),
+                store.size(Space.PARKED_TURNS),
+                store.size(Space.STALLED_CALLS) + store.size(Space.STALLED_STEPS),
                 protocol.router.anomalies());
     }
 
@@ -223,8 +229,18 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public boolean retry(long failure) {
-        return hosting.failures.retry(failure);
+    public List<ParkedTurn> parkedTurns() {
+        return hosting.parking.list();
+    }
+
+    @Override
+    public boolean retry(long id) {
+        return hosting.failures.retry(id) || hosting.parking.parkedTurns.retry(id);
+    }
+
+    @Override
+    public boolean fail(long parkedTurn, String reason) {
+        return hosting.parking.parkedTurns.fail(parkedTurn, reason);
     }
 
     @Override

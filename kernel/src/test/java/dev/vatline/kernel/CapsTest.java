@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Script;
+import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;
@@ -78,7 +79,10 @@ class CapsTest {
         script.rig.clock.runFor(10_000);
         assertThat(script.seen).containsExactly("cut");
         assertThat(script.kernel(1).backlogs(1).getFirst().isCut()).isTrue();
-        assertThat(script.kernel(1).failures()).hasSize(9);
+        assertThat(script.kernel(1).failures().stream()
+                        .mapToLong(Unobserved::times)
+                        .sum())
+                .isEqualTo(9);
 
         script.seen.clear();
         client.resolve(later, sink);

@@ -74,14 +74,20 @@ class FailuresTest {
     }
 
     @Test
-    void theListKeepsOnlyTheMostRecent() {
+    void everyFailureStaysThroughACrashAndRetriesKeepTheirOrder() {
         script.on(
                 "work",
                 play -> play.returns(new Outcome.Failure(Outcome.Certainty.THREW, "Oops", "" + play.number(), "ann")));
         numbered("work", 1500).forEach(text -> script.client.tell(ann, text));
         script.settle();
+        script.rig.machines.getFirst().crash(10);
+        script.settle();
         List<Unobserved> failures = script.kernel(0).failures();
-        assertThat(failures).hasSizeBetween(900, 1000);
-        assertThat(failures.getLast().failure().message()).isEqualTo("1499");
+        assertThat(failures).hasSize(1500);
+
+        script.on("work", play -> script.seen.add("work " + play.number()));
+        script.rig.machines.getFirst().use(kernel -> failures.forEach(failure -> kernel.retry(failure.id())));
+        script.settle();
+        assertThat(script.seen).isEqualTo(numbered("work", 1500));
     }
 }

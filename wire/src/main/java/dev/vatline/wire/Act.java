@@ -83,6 +83,9 @@ public sealed interface Act {
     /** Ends the vat that has {@code object}, whose home must be this kernel. Only the system vat can. */
     record EndVat(long object) implements OfVat {}
 
+    /** Runs the parked turns of a program's vats again, since its code has changed. Only the system vat can. */
+    record RetryParked(String program) implements OfVat {}
+
     /**
      * Adds one to the times that the client holds a name. The client is told when a promise that it holds settles. A
      * result that its request does not keep costs less: a chain of such calls travels as one frame.

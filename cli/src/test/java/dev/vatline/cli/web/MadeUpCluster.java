@@ -64,7 +64,7 @@ final class MadeUpCluster {
     private static NodeReport report(int id, long seconds) {
         List<Long> commits = new ArrayList<>(Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 0L));
         commits.set(4, 100 * seconds);
-        Census census = new Census(id, 3, 90L * id, 40, 30, 20, 500, 0, 0, 12, 7, 9, 0, 0);
+        Census census = new Census(id, 3, 90L * id, 40, 30, 20, 500, 0, 0, 12, 7, 9, 0, 0, 0, 0);
         List<Backlog> backlogs = IntStream.range(0, 5)
                 .mapToObj(rank -> new Backlog(
                         id == NODES - 1 ? "<img src=x onerror=alert(1)>" : "vat-" + id,

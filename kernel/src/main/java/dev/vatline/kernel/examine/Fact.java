@@ -3,6 +3,8 @@ package dev.vatline.kernel.examine;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.ParkedTurn;
+import dev.vatline.kernel.turn.Unobserved;
 import java.util.List;
 
 /** What one row says, for an operator. Times are since the epoch, by the clock of the kernel that has the row. */
@@ -186,6 +188,28 @@ public sealed interface Fact {
     /** An object whose turns are held back. */
     record Paced(long vat, long object, int connection, long debtBytes, long calls, long continuations)
             implements Fact {}
+
+    /** A failure that nobody observed. */
+    record Failed(Unobserved failure, boolean canRetry) implements Fact {}
+
+    /** A parked turn. */
+    record Parked(ParkedTurn turn) implements Fact {}
+
+    /**
+     * An object whose turns must follow a parked one.
+     *
+     * @param parked its own parked turn, or {@link Names#NONE} if its first call waits for another object's step
+     * @param via the promises that its first call came through
+     */
+    record Stalled(long vat, long object, long parked, long calls, long steps, long[] via) implements Fact {}
+
+    /** A continuation that is parked, or ready and behind its object's parked turn. */
+    record StalledStep(long object, long id, long[] promises) implements Fact {
+        @Override
+        public boolean concerns(long name) {
+            return name == id || Via.contains(promises, name);
+        }
+    }
 
     /** The link to a peer. {@code stalledMillis} is how long this leader has had no acknowledgment that it is owed. */
     record Outgoing(int peer, long frames, long bytes, long stalledMillis) implements Fact {}

@@ -64,11 +64,11 @@ public final class Steps {
         return parcels;
     }
 
-    void write(Encoder out) {
+    public void write(Encoder out) {
         out.list(toList(), Parcel::write);
     }
 
-    static Steps read(Decoder in) {
+    public static Steps read(Decoder in) {
         List<Parcel> parcels = in.list(Parcel::read);
         if (parcels.isEmpty()) {
             throw new MalformedException("a call has no message");

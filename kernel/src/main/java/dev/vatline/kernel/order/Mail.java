@@ -16,12 +16,21 @@ public sealed interface Mail {
     /** One of the vat's objects had a count of zero. */
     record Unheld(long object) implements Mail {}
 
+    /** What waits behind a parked turn, at one of the vat's objects, may be able to go on. */
+    record Resume(long object) implements Mail {}
+
+    /** For the system vat: a program's parked turns are to run again, from this id up. */
+    record RetryParked(String program, long fromId) implements Mail {}
+
     default void write(Encoder out) {
         switch (this) {
             case Delivery(Call call) -> call.writeFields(out.tag(0));
             case Told told ->
                 told.answer.writeFields(out.tag(1).name(told.promise).name(told.ticket));
             case Unheld(long object) -> out.tag(2).name(object);
+            case Resume(long object) -> out.tag(3).name(object);
+            case RetryParked(String program, long fromId) ->
+                out.tag(4).text(program).name(fromId);
         }
     }
 
@@ -31,6 +40,8 @@ public sealed interface Mail {
             case 0 -> new Delivery(Call.readFields(in));
             case 1 -> new Told(in.name(), in.name(), Answer.readFields(in));
             case 2 -> new Unheld(in.name());
+            case 3 -> new Resume(in.name());
+            case 4 -> new RetryParked(in.text(), in.name());
             default -> throw Decoder.unknown("mail", tag);
         };
     }

@@ -119,7 +119,7 @@ public final class Transit {
         }
     }
 
-    void discard(@Nullable Steps steps) {
+    public void discard(@Nullable Steps steps) {
         for (Steps rest = steps; rest != null; rest = rest.rest()) {
             discard(rest.first().copies());
         }

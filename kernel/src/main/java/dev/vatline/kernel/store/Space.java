@@ -60,7 +60,7 @@ public enum Space {
     CONTINUATIONS(23),
     /** (roster, continuation): an entry's waiters after its first. */
     WAITERS(24),
-    /** (id, 0): a failure that nobody observed. */
+    /** (0, id): a failure that nobody observed. */
     FAILURES(25),
     /** A principal and a session's name: the session's vat. */
     SESSION_NAMES(26),
@@ -87,7 +87,17 @@ public enum Space {
     /** (number, 0): a large array, which rows of tables mention by its number. See {@link Blobs}. */
     BLOBS(37),
     /** (number, 0): how many times they mention it. */
-    BLOB_COUNTS(38);
+    BLOB_COUNTS(38),
+    /** (0, id): a turn that a fault in its program has stopped. */
+    PARKED_TURNS(39),
+    /** (vat, object): where the queues of what must follow a parked turn start and end. */
+    STALLS(40),
+    /** (object, index): a call in a stall. */
+    STALLED_CALLS(41),
+    /** (object, index): a continuation in a stall. */
+    STALLED_STEPS(42),
+    /** (vat, promise): how many continuations in stalls awaited it. */
+    STALLED_PROMISES(43);
 
     /** One more than the highest code. */
     static final int CODES = values().length;

@@ -176,6 +176,7 @@ public final class Store {
         nextSerial = in.number();
         timeMillis = in.number();
         blobs.last = in.number();
-        Arrays.setAll(sizes, _ -> in.number());
+        // A header has no sizes for the spaces that were added since it was written.
+        Arrays.setAll(sizes, _ -> in.remaining() > 0 ? in.number() : 0);
     }
 }

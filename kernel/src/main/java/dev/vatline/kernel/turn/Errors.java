@@ -43,6 +43,12 @@ public final class Errors {
         return unknown("BrokenByOperator", reason);
     }
 
+    /** For a parked turn. It says what had parked it. */
+    public static Outcome.Failure failedByOperator(String reason, Outcome.Failure cause) {
+        String message = reason + " (it was parked by " + cause.type() + ": " + cause.message() + ")";
+        return new Outcome.Failure(Outcome.Certainty.THREW, "FailedByOperator", message, cause.origin());
+    }
+
     public static Outcome.Failure pathTooLong() {
         return unknown("PathTooLong", "the promise resolves through more than " + Limits.PATH_PROMISES + " others");
     }

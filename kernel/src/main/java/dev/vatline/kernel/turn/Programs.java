@@ -4,7 +4,7 @@ import java.util.function.Function;
 
 /** The code above the kernel. */
 public interface Programs {
-    /** Runs one turn. It never throws: an error in the program is a {@linkplain Turn#failed failed turn}. */
+    /** Runs one turn. It never throws: an error in the program is a {@linkplain Turn#failed failed} or {@linkplain Turn#parked parked} turn. */
     Turn run(Delivery delivery);
 
     /**

@@ -24,12 +24,14 @@ import java.util.function.UnaryOperator;
 public final class Breaking {
     private final Vats vats;
     private final Pacing pacing;
+    private final Parking parking;
     private final OpenCalls openCalls;
     private final Protocol protocol;
 
-    Breaking(Vats vats, Pacing pacing, OpenCalls openCalls, Protocol protocol) {
+    Breaking(Vats vats, Pacing pacing, Parking parking, OpenCalls openCalls, Protocol protocol) {
         this.vats = vats;
         this.pacing = pacing;
+        this.parking = parking;
         this.openCalls = openCalls;
         this.protocol = protocol;
     }
@@ -60,6 +62,7 @@ public final class Breaking {
                         order.index(),
                         mail -> mail instanceof Mail.Delivery(Call call) ? new Mail.Delivery(strip.apply(call)) : mail);
             case PACED_CALLS -> pacing.calls.replace(order.owner(), order.index(), strip);
+            case STALLED_CALLS -> parking.calls.replace(order.owner(), order.index(), strip);
             case OPEN_CALLS -> openCalls.replace(order.owner(), order.index(), strip);
             default -> {}
         }

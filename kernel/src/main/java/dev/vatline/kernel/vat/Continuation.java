@@ -2,9 +2,17 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Context;
+import dev.vatline.kernel.frame.Lineage;
+import dev.vatline.kernel.frame.Parcel;
+import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Steps;
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message that a vat has saved for one of its objects. */
@@ -12,7 +20,7 @@ final class Continuation {
     static final int NO_CONNECTION = -1;
 
     final long object;
-    final Value message;
+    Value message;
 
     /** Without repeats. */
     final long[] promises;
@@ -31,6 +39,13 @@ final class Continuation {
     /** The connection whose cut it waits for, or {@link #NO_CONNECTION}. */
     int connection = NO_CONNECTION;
 
+    /**
+     * A kept call's whole chain, if it has more than one message or is for a client. The references in the first have been
+     * adopted.
+     */
+    @Nullable
+    Steps chain;
+
     Continuation(
             long object, Value message, long[] promises, long deadlineMillis, @Nullable Trace trace, boolean isCall) {
         this.object = object;
@@ -41,14 +56,34 @@ final class Continuation {
         this.isCall = isCall;
     }
 
+    /** Keeps the message of a turn that failed. */
+    static Continuation toRetry(long object, Value message, @Nullable Trace trace, boolean isCall) {
+        return new Continuation(object, message, Value.EMPTY.references(), Act.Await.NEVER, trace, isCall);
+    }
+
+    /** The call that it keeps, which nobody is waiting for. */
+    Call asCall() {
+        Steps steps = chain != null ? chain : Steps.of(List.of(new Parcel(message, List.of())));
+        return new Call(object, Via.NONE, null, Lineage.NONE, steps, Reply.NONE, new Context(trace, null, null));
+    }
+
+    /** The messages of its chain after the first. */
+    @Nullable
+    Steps rest() {
+        return chain == null ? null : chain.rest();
+    }
+
     void write(Encoder out) {
-        message.write(out.name(object));
+        (chain == null ? message : Value.EMPTY).write(out.name(object));
         out.names(promises).number(deadlineMillis == Act.Await.NEVER ? 0 : deadlineMillis + 1);
         out.optional(trace, Trace::write)
                 .flag(isCall)
                 .number(missing)
                 .number(connection - NO_CONNECTION)
                 .number(sinceMillis);
+        if (chain != null) {
+            chain.write(out);
+        }
     }
 
     static Continuation read(Decoder in) {
@@ -57,6 +92,10 @@ final class Continuation {
         continuation.missing = in.number();
         continuation.connection = in.count() + NO_CONNECTION;
         continuation.sinceMillis = in.number();
+        if (in.remaining() > 0) {
+            continuation.chain = Steps.read(in);
+            continuation.message = continuation.chain.first().value();
+        }
         return continuation;
     }
 

@@ -7,6 +7,7 @@ import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
+import dev.vatline.kernel.order.Transit;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Rosters;
 import dev.vatline.kernel.store.Space;
@@ -29,6 +30,7 @@ final class Continuations {
     private final CLists clists;
     private final Exports exports;
     private final Sending sending;
+    private final Transit transit;
     private final Connections connections;
     private final Table<Continuation> continuations;
     private final Rosters<Entry.Waiter> waiters;
@@ -40,6 +42,7 @@ final class Continuations {
         this.clists = protocol.clists;
         this.exports = protocol.exports;
         this.sending = protocol.sending;
+        this.transit = protocol.transit;
         this.connections = protocol.connections;
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
         waiters = new Rosters<>(
@@ -104,7 +107,16 @@ final class Continuations {
         return continuations.cached(vat, id);
     }
 
-    /** Removes a saved message, to run it or to cancel it. Its references stay until the end of the step. */
+    /** Removes a saved message that will never run, and returns whether there was one. */
+    boolean drop(long vat, long id) {
+        Continuation continuation = take(vat, id);
+        if (continuation != null) {
+            transit.discard(continuation.rest());
+        }
+        return continuation != null;
+    }
+
+    /** Removes a saved message, to run it. Its references stay until the end of the step. */
     @Nullable
     Continuation take(long vat, long id) {
         Continuation continuation = continuations.remove(vat, id);

@@ -24,14 +24,22 @@ final class Effects {
     private final Vats vats;
     private final Heap heap;
     private final Continuations continuations;
+    private final ParkedTurns parkedTurns;
     private final Exports exports;
     private final Sending sending;
 
-    Effects(Store store, Vats vats, Heap heap, Continuations continuations, Protocol protocol) {
+    Effects(
+            Store store,
+            Vats vats,
+            Heap heap,
+            Continuations continuations,
+            ParkedTurns parkedTurns,
+            Protocol protocol) {
         this.store = store;
         this.vats = vats;
         this.heap = heap;
         this.continuations = continuations;
+        this.parkedTurns = parkedTurns;
         this.exports = protocol.exports;
         this.sending = protocol.sending;
     }
@@ -125,7 +133,13 @@ final class Effects {
                 exports.noteRow(put.object(), put.row());
             }
             case Act.Await await -> continuations.add(actor.vat(), await, actor.trace());
-            case Act.Cancel(long id) -> continuations.take(actor.vat(), id);
+            case Act.Cancel(long id) -> {
+                // If the step was parked, its retry finds nothing to run, and lets the rest go on.
+                if (continuations.drop(actor.vat(), id)) {
+                    parkedTurns.retry(id);
+                }
+            }
+            case Act.RetryParked(String program) -> parkedTurns.retryAll(program);
             case Act.EndVat(long object) -> {
                 Export export = exports.find(object);
                 if (export != null && export.vat() != actor.vat()) {

@@ -14,14 +14,23 @@ final class Ending {
     private final Heap heap;
     private final Continuations continuations;
     private final Pacing pacing;
+    private final Parking parking;
     private final Sessions sessions;
     private final Protocol protocol;
 
-    Ending(Vats vats, Heap heap, Continuations continuations, Pacing pacing, Sessions sessions, Protocol protocol) {
+    Ending(
+            Vats vats,
+            Heap heap,
+            Continuations continuations,
+            Pacing pacing,
+            Parking parking,
+            Sessions sessions,
+            Protocol protocol) {
         this.vats = vats;
         this.heap = heap;
         this.continuations = continuations;
         this.pacing = pacing;
+        this.parking = parking;
         this.sessions = sessions;
         this.protocol = protocol;
     }
@@ -32,7 +41,10 @@ final class Ending {
             vats.notices.pop(vat.id, vat.notices);
         } else if (!vat.inbox.isEmpty()) {
             discard(vat.inbox.head(), vats.takeMail(vat));
-        } else if (!(vat.isSession && sessions.dismantle(vat.id)) && !pacing.dismantle(vat.id) && !removeRows(vat.id)) {
+        } else if (!(vat.isSession && sessions.dismantle(vat.id))
+                && !pacing.dismantle(vat.id)
+                && !parking.dismantle(vat)
+                && !removeRows(vat.id)) {
             vats.remove(vat.id);
             return false;
         }
@@ -43,6 +55,7 @@ final class Ending {
         switch (mail) {
             case Mail.Delivery(Call call) -> protocol.replies.reject(call, Errors.vatEnded());
             case Mail.Told told -> protocol.transit.discard(told.answer().copies());
+            case Mail.Resume _, Mail.RetryParked _ -> {}
             case Mail.Unheld(long object) -> {
                 if (protocol.exports.isUnheld(object, index)) {
                     protocol.exports.remove(object);
@@ -54,7 +67,7 @@ final class Ending {
     private boolean removeRows(long vat) {
         long[] saved = continuations.ids(vat, STEP_ROWS);
         if (saved.length > 0) {
-            Arrays.stream(saved).forEach(id -> continuations.take(vat, id));
+            Arrays.stream(saved).forEach(id -> continuations.drop(vat, id));
             return true;
         }
         long[] objects = heap.objects(vat, STEP_ROWS);

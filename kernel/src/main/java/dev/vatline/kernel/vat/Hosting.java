@@ -14,6 +14,7 @@ import dev.vatline.wire.Outcome;
 public final class Hosting {
     public final Protocol protocol;
     public final Failures failures;
+    public final Parking parking;
     public final Scheduler scheduler;
     public final Lookahead lookahead;
     public final Clients clients;
@@ -27,12 +28,14 @@ public final class Hosting {
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::recordUnobserved);
         Heap heap = new Heap(store, settings, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
-        failures = new Failures(store, vats, continuations);
-        Effects effects = new Effects(store, vats, heap, continuations, protocol);
+        failures = new Failures(store, vats, continuations, protocol.replies);
+        ParkedTurns parkedTurns = new ParkedTurns(store, vats);
+        Effects effects = new Effects(store, vats, heap, continuations, parkedTurns, protocol);
         Pacing pacing = new Pacing(store, vats, alarms, protocol);
-        turns = new Turns(store, settings.caps(), programs, heap, effects, failures, pacing, protocol);
+        turns = new Turns(store, settings.caps(), programs, heap, continuations, effects, failures, pacing, protocol);
+        parking = new Parking(store, vats, continuations, turns, parkedTurns, protocol);
         Events events = new Events(store, protocol.clists);
-        OpenCalls openCalls = new OpenCalls(store, events, protocol);
+        OpenCalls openCalls = new OpenCalls(store, vats, events, failures, protocol);
         SessionRows rows = new SessionRows(store, settings, heap, continuations);
         Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows);
         requests = new Requests(
@@ -43,10 +46,10 @@ public final class Hosting {
                 requests,
                 new Reports(store, settings.caps(), protocol.connections, sessions, events));
 
-        facts = new VatFacts(store, settings, protocol.links, sessions, failures);
-        breaking = new Breaking(vats, pacing, openCalls, protocol);
+        facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking);
+        breaking = new Breaking(vats, pacing, parking, openCalls, protocol);
         lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
-        scheduler = new Scheduler(store, vats, heap, continuations, pacing, turns, sessions, protocol);
+        scheduler = new Scheduler(store, vats, heap, continuations, pacing, turns, parking, sessions, protocol);
     }
 
     public void observe(Observer observer) {

@@ -8,6 +8,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
 import java.util.Arrays;
@@ -21,15 +22,19 @@ final class OpenCalls {
     private static final int STEP_CALLS = 16;
 
     private final Store store;
+    private final Vats vats;
     private final Events events;
+    private final Failures failures;
     private final Protocol protocol;
 
     /** The first message's copies have been adopted, and its references are mentioned. */
     private final Table<Call> calls;
 
-    OpenCalls(Store store, Events events, Protocol protocol) {
+    OpenCalls(Store store, Vats vats, Events events, Failures failures, Protocol protocol) {
         this.store = store;
+        this.vats = vats;
         this.events = events;
+        this.failures = failures;
         this.protocol = protocol;
         calls = store.table(Space.OPEN_CALLS, Call::writeFields, Call::readFields);
     }
@@ -74,7 +79,11 @@ final class OpenCalls {
         if (call.steps().rest() == null) {
             protocol.replies.credit(call.context().charge());
         }
-        protocol.sending.answer(session.id, call, outcome, call.context().trace());
+        Trace trace = call.context().trace();
+        if (!(outcome instanceof Outcome.Failure failure
+                && failures.recordIfUnobserved(vats.edit(session.id), call, failure, trace))) {
+            protocol.sending.answer(session.id, call, outcome, trace);
+        }
         protocol.clists.unmention(session.id, message(call).references());
         protocol.exports.release(call.target(), 1);
     }

@@ -120,6 +120,8 @@ final class Rules {
                 roots.add(make.root());
                 check(new Value(make.state(), Value.EMPTY.references()));
             }
+            case Act.RetryParked _ ->
+                require(Names.isHost(actor.object()), "cannot retry parked turns", actor.object());
             case Act.EndVat(long object) -> {
                 require(Names.isHost(actor.object()) && !Names.isHost(object), "cannot end that vat", actor.object());
                 require(Names.maker(object) == Names.maker(actor.vat()), "is in another kernel", object);

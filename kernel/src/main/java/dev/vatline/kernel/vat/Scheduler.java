@@ -26,6 +26,7 @@ public final class Scheduler {
     private final Continuations continuations;
     private final Pacing pacing;
     private final Turns turns;
+    private final Parking parking;
     private final Sessions sessions;
     private final Ending ending;
     private final Protocol protocol;
@@ -37,6 +38,7 @@ public final class Scheduler {
             Continuations continuations,
             Pacing pacing,
             Turns turns,
+            Parking parking,
             Sessions sessions,
             Protocol protocol) {
         this.store = store;
@@ -45,9 +47,10 @@ public final class Scheduler {
         this.continuations = continuations;
         this.pacing = pacing;
         this.turns = turns;
+        this.parking = parking;
         this.sessions = sessions;
         this.protocol = protocol;
-        ending = new Ending(vats, heap, continuations, pacing, sessions, protocol);
+        ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
     }
 
     /** Does up to {@code budget} steps of an agenda's task, and returns how many they count as. */
@@ -146,7 +149,10 @@ public final class Scheduler {
             vats.notices.pop(vat.id, vat.notices);
         }
         if (vat.isSession) {
-            sessions.tell(vat.id, promise, outcome, entry.isThroughOthers());
+            if (entry.waiters().isEmpty()) {
+                sessions.tell(vat.id, promise, outcome, entry.isThroughOthers());
+            }
+            resume(vat, ready, false);
         } else {
             // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
             boolean leadsHere =
@@ -160,11 +166,15 @@ public final class Scheduler {
         if (continuation == null || (mayWait && pacing.holdsBack(vat.id, continuation.object, id))) {
             return;
         }
+        if (!vat.isSession) {
+            parking.resume(vat, id, continuation);
+            return;
+        }
         continuations.take(vat.id, id);
-        if (vat.isSession) {
-            sessions.forget(vat.id, continuation);
+        if (continuation.isCall) {
+            sessions.deliver(vat.id, continuation.asCall());
         } else {
-            turns.resume(vat, continuation);
+            sessions.forget(vat.id, continuation);
         }
     }
 
@@ -176,7 +186,7 @@ public final class Scheduler {
         }
         if (pace.calls.isEmpty() || pace.continuations.head() < pace.continuationsFirst) {
             resume(vat, pacing.continuations.pop(object, pace.continuations), false);
-        } else if (!tellsFirst(vat, pacing.calls.get(object, pace.calls.head()))) {
+        } else if (!turns.tellsFirst(vat, pacing.calls.get(object, pace.calls.head()))) {
             deliver(vat, pacing.calls.pop(object, pace.calls));
             pace.continuationsFirst = pace.continuations.tail();
         }
@@ -184,7 +194,10 @@ public final class Scheduler {
     }
 
     private void read(Vat vat, Mail mail) {
-        if (mail instanceof Mail.Delivery(Call call) && tellsFirst(vat, call)) {
+        if (mail instanceof Mail.Delivery(Call call) && turns.tellsFirst(vat, call)) {
+            return;
+        }
+        if (mail instanceof Mail.Resume(long object) && parking.drain(vat, object)) {
             return;
         }
         long index = vat.inbox.head();
@@ -200,14 +213,9 @@ public final class Scheduler {
                     collect(vat, object);
                 }
             }
+            case Mail.Resume _ -> {}
+            case Mail.RetryParked retry -> parking.parkedTurns.retrySome(retry);
         }
-    }
-
-    /** Settles the promises that a call has come through, and returns whether their waiters must now go first. */
-    private boolean tellsFirst(Vat vat, Call call) {
-        long noticesBefore = vat.notices.tail();
-        protocol.shortening.settleVia(vat.id, call);
-        return vat.notices.tail() > noticesBefore;
     }
 
     private void deliver(Vat vat, Call call) {
@@ -215,13 +223,11 @@ public final class Scheduler {
             protocol.replies.reject(call, Errors.noSuchTarget(call.target()));
             return;
         }
-        protocol.adoption.adopt(vat.id, call.steps().first().copies());
-        // The call may have come through a promise that it carries itself.
-        protocol.shortening.settleVia(vat.id, call);
         if (vat.isSession) {
+            turns.admit(vat, call);
             sessions.deliver(vat.id, call);
         } else {
-            turns.deliver(vat, call);
+            parking.deliver(vat, call);
         }
     }
 

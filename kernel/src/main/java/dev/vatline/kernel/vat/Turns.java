@@ -5,26 +5,23 @@ import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.order.Actor;
-import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Protocol;
-import dev.vatline.kernel.order.Replies;
-import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a program's turns: one message to one object, and then all of its effects or none. */
 final class Turns {
-    private static final long[] NO_PROMISES = {};
-
     private final Store store;
     private final Caps caps;
     private final Programs programs;
@@ -32,9 +29,8 @@ final class Turns {
     private final Effects effects;
     private final Failures failures;
     private final Pacing pacing;
-    private final CLists clists;
-    private final Replies replies;
-    private final Sending sending;
+    private final Continuations continuations;
+    private final Protocol protocol;
     Observer observer = Observer.NONE;
 
     Turns(
@@ -42,6 +38,7 @@ final class Turns {
             Caps caps,
             Programs programs,
             Heap heap,
+            Continuations continuations,
             Effects effects,
             Failures failures,
             Pacing pacing,
@@ -53,9 +50,8 @@ final class Turns {
         this.effects = effects;
         this.failures = failures;
         this.pacing = pacing;
-        this.clists = protocol.clists;
-        this.replies = protocol.replies;
-        this.sending = protocol.sending;
+        this.continuations = continuations;
+        this.protocol = protocol;
     }
 
     /** Whether the vat's code is in memory, so that its turns would not hold up the others. */
@@ -65,52 +61,94 @@ final class Turns {
                         new View(vat, Actor.ofTurn(vat.id, Names.NONE, null, null), Value.EMPTY, false, null));
     }
 
-    /** Delivers the first message of a call, whose references the vat has adopted. */
-    void deliver(Vat vat, Call call) {
-        Value message = call.steps().first().value();
-        byte[] grant = Names.isHost(call.target()) ? call.context().grant() : null;
-        boolean isLast = call.steps().rest() == null;
-        Actor actor = Actor.ofTurn(
-                vat.id,
-                call.target(),
-                observer.turnStarted(
-                        call.context().trace(),
-                        call.via(),
-                        call.reply().watcher() == null
-                                ? Names.NONE
-                                : call.reply().watcher().ticket()),
-                isLast ? call.context().charge() : null);
-        Turn turn = new View(vat, actor, message, false, grant).run();
+    /** Settles the promises that a call has come through, and returns whether their waiters must now go first. */
+    boolean tellsFirst(Vat vat, Call call) {
+        long noticesBefore = vat.notices.tail();
+        protocol.shortening.settleVia(vat.id, call);
+        return vat.notices.tail() > noticesBefore;
+    }
 
-        if (turn.outcome() instanceof Outcome.Failure failure
+    /** Gives a vat the references in a call's first message. */
+    void admit(Vat vat, Call call) {
+        protocol.adoption.adopt(vat.id, call.steps().first().copies());
+        // The call may have come through a promise that it carries itself.
+        protocol.shortening.settleVia(vat.id, call);
+    }
+
+    /** Delivers the first message of an admitted call. If that must be parked, returns its turn, and nothing has changed. */
+    @Nullable
+    Turn deliver(Vat vat, Call call) {
+        byte[] grant = Names.isHost(call.target()) ? call.context().grant() : null;
+        Watcher watcher = call.reply().watcher();
+        Trace trace = observer.turnStarted(
+                call.context().trace(), call.via(), watcher == null ? Names.NONE : watcher.ticket());
+        Actor actor = actor(vat, call, trace);
+        Turn turn = new View(vat, actor, call.steps().first().value(), false, grant).run();
+        if (turn.isParked()) {
+            return turn;
+        }
+        finish(vat, actor, call, turn);
+        return null;
+    }
+
+    /** Runs a continuation and removes it. If it must be parked, returns its turn, and nothing has changed. */
+    @Nullable
+    Turn resume(Vat vat, long id, Continuation continuation) {
+        Trace trace = observer.turnStarted(continuation.trace, continuation.promises, Names.NONE);
+        Actor actor = Actor.ofTurn(vat.id, continuation.object, trace, null);
+        Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
+        if (turn.isParked()) {
+            return turn;
+        }
+        finish(vat, actor, id, continuation, turn);
+        return null;
+    }
+
+    /** Ends an admitted call as if its turn had failed. */
+    void fail(Vat vat, Call call, Outcome.Failure failure) {
+        finish(vat, actor(vat, call, call.context().trace()), call, Turn.failed(failure));
+    }
+
+    /** Ends a continuation as if its turn had failed. */
+    void fail(Vat vat, long id, Continuation continuation, long resolver, Outcome.Failure failure) {
+        Actor actor = Actor.ofTurn(vat.id, continuation.object, continuation.trace, null);
+        finish(vat, actor, id, continuation, Turn.failed(failure).deciding(resolver));
+    }
+
+    private static Actor actor(Vat vat, Call call, @Nullable Trace trace) {
+        boolean isLast = call.steps().rest() == null;
+        return Actor.ofTurn(
+                vat.id, call.target(), trace, isLast ? call.context().charge() : null);
+    }
+
+    private void finish(Vat vat, Actor actor, Call call, Turn turn) {
+        boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
-                && isLast
-                && grant == null
-                && replies.stillWanted(call.reply()).equals(Reply.NONE)) {
-            failures.record(vat, toRetry(actor, message, true), failure);
-        } else if (!effects.apply(actor, turn.acts(), turn.outcome(), isLast ? call.reply() : null)) {
-            sending.answer(vat.id, call, turn.outcome(), actor.trace());
+                && failures.recordIfUnobserved(vat, call, failure, actor.trace());
+        Reply tail = call.steps().rest() == null ? call.reply() : null;
+        if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
+            protocol.sending.answer(vat.id, call, turn.outcome(), actor.trace());
         }
         pacing.credit(vat, actor);
         pacing.charge(actor, false);
     }
 
-    void resume(Vat vat, Continuation continuation) {
-        Actor actor = Actor.ofTurn(
-                vat.id,
-                continuation.object,
-                observer.turnStarted(continuation.trace, continuation.promises, Names.NONE),
-                null);
-        Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
+    private void finish(Vat vat, Actor actor, long id, Continuation continuation, Turn turn) {
+        continuations.take(vat.id, id);
+        if (continuation.isCall) {
+            finish(vat, actor, continuation.asCall(), turn);
+            return;
+        }
         effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
         pacing.charge(actor, true);
         if (turn.outcome() instanceof Outcome.Failure failure) {
-            failures.record(vat, toRetry(actor, continuation.message, continuation.isCall), failure);
+            if (turn.resolver() != Names.NONE) {
+                protocol.sending.resolve(vat.id, turn.resolver(), failure.asRan());
+            } else {
+                Continuation kept = Continuation.toRetry(actor.object(), continuation.message, actor.trace(), false);
+                failures.record(vat.id, kept, failure);
+            }
         }
-    }
-
-    private static Continuation toRetry(Actor actor, Value message, boolean isCall) {
-        return new Continuation(actor.object(), message, NO_PROMISES, Act.Await.NEVER, actor.trace(), isCall);
     }
 
     /** What one turn can read, and what it may use. */
@@ -133,9 +171,14 @@ final class Turns {
         Turn run() {
             Turn turn = programs.run(this);
             Outcome.Failure breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
-            Turn checked = breach == null ? turn : Turn.failed(breach.asRan());
-            observer.turnEnded(this, checked.outcome());
-            return checked;
+            Outcome outcome = breach == null ? turn.outcome() : breach.asRan();
+            observer.turnEnded(this, outcome);
+            if (breach == null && !turn.isParked()) {
+                return turn;
+            }
+            // A call that breaks a rule has a caller to tell. A step is the rest of work that has already taken effect.
+            boolean isParked = (turn.isParked() || isContinuation) && !Names.isHost(object());
+            return new Turn(List.of(), outcome, isParked, turn.resolver());
         }
 
         @Override
@@ -195,7 +238,7 @@ final class Turns {
 
         @Override
         public @Nullable Outcome outcome(long promise) {
-            Entry entry = clists.peek(vat.id, promise);
+            Entry entry = protocol.clists.peek(vat.id, promise);
             return entry == null ? null : entry.outcome();
         }
 
@@ -213,7 +256,7 @@ final class Turns {
 
         @Override
         public boolean holds(long name) {
-            Entry entry = name == object() ? null : clists.peek(vat.id, name);
+            Entry entry = name == object() ? null : protocol.clists.peek(vat.id, name);
             return name == object() || (entry != null && entry.isUsable());
         }
 

@@ -81,6 +81,7 @@ final class Uses {
                     Act.Cancel _,
                     Act.MakeVat _,
                     Act.EndVat _,
+                    Act.RetryParked _,
                     Act.Release _,
                     Act.Publish _ -> {}
         }

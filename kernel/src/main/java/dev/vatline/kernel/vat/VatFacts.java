@@ -21,7 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Every kind of row, for an operator. Those of vats and sessions are read here. */
-record VatFacts(Store store, Settings settings, Links links, Sessions sessions, Failures failures)
+record VatFacts(Store store, Settings settings, Links links, Sessions sessions, Failures failures, Parking parking)
         implements Examination.Reader {
     @Override
     public List<? extends Fact> read(Space space, byte[] bytes, Decoder in, int valueBytes) {
@@ -70,9 +70,25 @@ record VatFacts(Store store, Settings settings, Links links, Sessions sessions, 
                                 key.major(),
                                 key.minor(),
                                 new Frame.Resolved(key.major(), told.ticket(), told.answer())));
-                    case Mail.Unheld _ -> List.of();
+                    case Mail.Unheld _, Mail.Resume _, Mail.RetryParked _ -> List.of();
                 };
-            case OPEN_CALLS, PACED_CALLS -> List.of(Frames.at(space, key.major(), key.minor(), Call.readFields(in)));
+            case FAILURES -> {
+                Failures.Row row = Failures.Row.read(in);
+                yield List.of(new Fact.Failed(row.failure(), failures.canRetry(row)));
+            }
+            case PARKED_TURNS -> List.of(new Fact.Parked(parking.describe(key.minor(), ParkedTurns.Row.read(in))));
+            case STALLS -> {
+                Parking.Stall stall = Parking.Stall.read(in);
+                long[] via = parking.via(key.minor(), stall.calls.head());
+                yield List.of(new Fact.Stalled(
+                        key.major(), key.minor(), stall.parked, stall.calls.length(), stall.steps.length(), via));
+            }
+            case STALLED_STEPS -> {
+                Parking.StalledStep step = Parking.StalledStep.read(in);
+                yield List.of(new Fact.StalledStep(key.major(), step.id(), step.promises()));
+            }
+            case OPEN_CALLS, PACED_CALLS, STALLED_CALLS ->
+                List.of(Frames.at(space, key.major(), key.minor(), Call.readFields(in)));
             case PACES -> {
                 Pacing.Pace pace = Pacing.Pace.read(in);
                 yield List.of(OrderFacts.paced(key, pace.debt, pace.calls.length(), pace.continuations.length()));

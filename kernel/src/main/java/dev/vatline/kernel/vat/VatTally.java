@@ -3,10 +3,14 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Tally;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Value;
+import java.util.HashSet;
+import java.util.Set;
 
 /** What vats have saved, for a recount. */
 public final class VatTally {
@@ -27,7 +31,9 @@ public final class VatTally {
             tally.hold(continuation.object, 1);
             tally.mention(key.major(), Names.NONE, continuation.message.references());
             tally.mention(key.major(), Names.NONE, continuation.promises);
+            tally.carry(continuation.rest());
         });
+        readStalls(rows, tally);
         Space.OPEN_CALLS.forEach(rows, (key, in) -> {
             Call call = Call.readFields(in);
             tally.hold(call.target(), 1);
@@ -38,8 +44,35 @@ public final class VatTally {
             switch (Mail.read(in)) {
                 case Mail.Delivery(Call call) -> tally.carry(call.steps());
                 case Mail.Told told -> tally.carry(told.answer().copies());
-                case Mail.Unheld _ -> {}
+                case Mail.Unheld _, Mail.Resume _, Mail.RetryParked _ -> {}
             }
         });
+    }
+
+    private static void readStalls(Rows rows, Tally tally) {
+        Set<Key> triedCalls = new HashSet<>();
+        Space.STALLS.forEach(rows, (key, in) -> {
+            Parking.Stall stall = Parking.Stall.read(in);
+            tally.hold(key.minor(), 1);
+            if (stall.isCallTried) {
+                triedCalls.add(new Key(key.minor(), stall.calls.head()));
+            }
+        });
+        Space.STALLED_CALLS.forEach(rows, (key, in) -> {
+            Steps steps = Call.readFields(in).steps();
+            if (triedCalls.contains(key)) {
+                long vat = tally.vatOf(key.major(), Names.NONE);
+                tally.mention(vat, Names.NONE, steps.first().value().references());
+                tally.carry(steps.rest());
+            } else {
+                tally.carry(steps);
+            }
+        });
+        Space.STALLED_STEPS.forEach(
+                rows,
+                (key, in) -> tally.mention(
+                        tally.vatOf(key.major(), Names.NONE),
+                        Names.NONE,
+                        Parking.StalledStep.read(in).promises()));
     }
 }

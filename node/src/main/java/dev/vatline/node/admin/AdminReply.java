@@ -58,7 +58,7 @@ public sealed interface AdminReply {
             return new KernelFailures(
                     in.count(),
                     in.list(from -> new Unobserved(
-                            from.number(), from.number(), from.text(), from.name(), Outcome.readFailure(from))));
+                            from.number(), from.number(), from.text(), from.name(), Outcome.readFailure(from), 1)));
         }
     }
 

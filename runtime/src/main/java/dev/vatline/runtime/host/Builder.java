@@ -36,6 +36,7 @@ record Builder(
             throw new Refusals.NoSuchProgram(program);
         }
         installed.put(program, wanted.following(before));
+        hosts.scope().add(new Act.RetryParked(program), 0);
     }
 
     Remote build(Order order) {

@@ -31,6 +31,8 @@ public final class KernelPrograms implements Programs {
     /** A program as this kernel has it. */
     private record Installed(Installation installation, LoadedProgram current) {}
 
+    private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
+
     private final int kernel;
     private final Topology topology;
     private final Code classPath;
@@ -56,7 +58,7 @@ public final class KernelPrograms implements Programs {
     public Turn run(Delivery delivery) {
         if (Names.isHost(delivery.object())) {
             TurnScope scope = new TurnScope(delivery);
-            return new TurnRunner(scope, classPath)
+            return new TurnRunner(scope, HOST_CODE)
                     .runHost(
                             SystemObject.class,
                             host -> host.prepare(new Hosts(scope, topology, keyLifetime), this),
@@ -69,7 +71,7 @@ public final class KernelPrograms implements Programs {
             return runDeployed(delivery);
         } catch (ProgramRefused error) {
             // It passed where it was deployed, so this node differs from that one, or an initializer is erratic.
-            return Turn.failed(Outcomes.notRun(error, "vat " + delivery.vatName()));
+            return TurnRunner.unreadable(new TurnScope(delivery), Outcomes.notRun(error, "vat " + delivery.vatName()));
         }
     }
 

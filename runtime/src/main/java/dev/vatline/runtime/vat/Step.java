@@ -1,6 +1,7 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.Handle;
 import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
@@ -50,7 +51,11 @@ final class Step implements Handle, InvocationHandler {
     }
 
     /** The resolver of a delivered step's result, or {@link Names#NONE}. */
-    static long resolverOf(Value message) {
+    static long resolverOf(Delivery delivery) {
+        if (!delivery.isContinuation()) {
+            return Names.NONE;
+        }
+        Value message = delivery.message();
         long[] names = message.references();
         return message.bytes()[message.bytes().length - 1] == 1 ? names[names.length - 1] : Names.NONE;
     }

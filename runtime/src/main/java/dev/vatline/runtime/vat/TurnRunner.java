@@ -1,6 +1,7 @@
 package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Directory;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.spi.CurrentTurn;
@@ -14,7 +15,6 @@ import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
-import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.lang.reflect.Constructor;
@@ -68,7 +68,7 @@ public final class TurnRunner {
         this.scope = scope;
         this.delivery = scope.delivery();
         this.code = code;
-        this.resolver = delivery.isContinuation() ? Step.resolverOf(delivery.message()) : Names.NONE;
+        this.resolver = Step.resolverOf(delivery);
     }
 
     /** Runs a vat's object. */
@@ -90,6 +90,14 @@ public final class TurnRunner {
         });
     }
 
+    /**
+     * A turn that the running version cannot take, for want of code that reads its object. It is parked, unless it is a
+     * vat's constructor: then nothing is saved yet, and its failure frees the vat's name.
+     */
+    public static Turn unreadable(TurnScope scope, Outcome.Failure why) {
+        return isConstruction(scope) ? Turn.failed(why) : Turn.parked(why).deciding(Step.resolverOf(scope.delivery()));
+    }
+
     public Progress progress() {
         return progress;
     }
@@ -98,16 +106,9 @@ public final class TurnRunner {
         CurrentTurn.set(new TurnServices(scope, directories));
         code.startBudget();
         try {
-            return body.get();
+            return body.get().deciding(resolver);
         } catch (Throwable error) {
-            Outcome.Failure failure = describe(Backstop.blame(error));
-            if (scope.hasMetUnreadableRow()) {
-                progress = Progress.STATE_UNREADABLE;
-            }
-            // A step's result is a promise like any other, which only an act can reject.
-            return resolver == Names.NONE
-                    ? Turn.failed(failure)
-                    : new Turn(List.of(new Act.Resolve(resolver, failure.asRan())), Outcome.Data.NOTHING);
+            return undone(Backstop.blame(error)).deciding(resolver);
         } finally {
             code.endBudget();
             CurrentTurn.set(null);
@@ -195,13 +196,15 @@ public final class TurnRunner {
         throw ValueException.wrongType(problems.toString());
     }
 
-    /** An exception's own methods are the program's code, and can fail in their turn. */
-    private Outcome.Failure describe(Throwable error) {
+    /** Ends a turn that threw. An exception's own methods are the program's code, and can fail in their turn. */
+    private Turn undone(Throwable error) {
         Outcome.Failure failure;
+        boolean isDeliberate = false;
         try {
             code.noteThrown(error);
             code.checkBudget();
             failure = Outcomes.threw(error, scope.origin() + line(error));
+            isDeliberate = error instanceof Refusal || error instanceof Failure;
         } catch (Throwable worse) {
             boolean trusted = worse.getClass().getClassLoader() == null
                     || Objects.equals(worse.getClass().getClassLoader(), TurnRunner.class.getClassLoader());
@@ -209,7 +212,26 @@ public final class TurnRunner {
                     ? Outcomes.threw(worse, scope.origin() + line(worse))
                     : Outcomes.threw(new Refusal("its exception could not be read"), scope.origin());
         }
-        return progress == Progress.STARTED ? failure : failure.asNotRun();
+        failure = progress == Progress.STARTED ? failure : failure.asNotRun();
+        if (scope.hasMetUnreadableRow()) {
+            progress = Progress.STATE_UNREADABLE;
+        }
+        if (progress == Progress.STATE_UNREADABLE) {
+            return unreadable(scope, failure);
+        }
+        // A call that throws is undone whole, and its caller is told. A step is the rest of work that has taken effect.
+        return delivery.isContinuation() && !isDeliberate ? Turn.parked(failure) : Turn.failed(failure);
+    }
+
+    private static boolean isConstruction(TurnScope scope) {
+        try {
+            return ValueReader.read(scope.delivery().message(), scope, in -> {
+                in.startList();
+                return in.nextName().equals(CONSTRUCTOR);
+            });
+        } catch (ValueException _) {
+            return false;
+        }
     }
 
     /** The program's innermost line in an exception's stack trace, if it has one. */

@@ -283,7 +283,7 @@ class TurnTest {
         Outcome.Failure cut = new Outcome.Failure(Outcome.Certainty.NOT_RUN, "Cut", "full", "elsewhere");
         bench.settle(step.promises()[0], cut);
         long resolver = acts(paying, Act.MakePromise.class).getFirst().resolver();
-        assertThat(bench.resume(step).acts()).containsExactly(new Act.Resolve(resolver, cut.asRan()));
+        assertThat(bench.resume(step)).isEqualTo(Turn.failed(cut.asRan()).deciding(resolver));
         assertThat(bench.ask(ledger, "balance")).isEqualTo(70L);
     }
 

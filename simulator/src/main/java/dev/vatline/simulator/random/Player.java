@@ -4,6 +4,7 @@ import dev.vatline.api.Cursor;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
 import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.oracle.Event;
@@ -48,7 +49,11 @@ final class Player extends Durable<Cues> implements Performer, Cues {
 
     @Override
     public void wake(Parcel message) {
-        hear(message);
+        try {
+            hear(message);
+        } catch (Actor.Tantrum tantrum) {
+            throw new Refusal(String.valueOf(tantrum.getMessage()));
+        }
     }
 
     private static final class TurnVoice extends ApiVoice {

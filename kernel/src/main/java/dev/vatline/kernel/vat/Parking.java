@@ -1,0 +1,328 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Queues;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Span;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.turn.ParkedTurn;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.wire.Outcome;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts each call and step of a program, unless it must follow a parked turn. Then it waits in its object's stall.
+ *
+ * <p>An object with a parked turn takes no other. One more thing waits, to keep "resolution first": Ann's step awaits
+ * {@code p} and is stalled, and {@code p} resolves to Bob in the same vat. A call that comes to Bob through {@code p} must
+ * follow her step, so it stalls him, and his later calls wait behind it. His steps go on. A step only ever waits for a
+ * turn of its own object, so stalls cannot wait for each other in a ring.
+ */
+public final class Parking {
+    /** What waits for one object. It keeps the object alive. */
+    static final class Stall {
+        /** The parked turn, which is at the head of one of the queues, or {@link Names#NONE}. */
+        long parked;
+
+        /** Whether the first call has had a turn. The vat has then adopted the references in its first message. */
+        boolean isCallTried;
+
+        Span calls = new Span();
+        Span steps = new Span();
+
+        void write(Encoder out) {
+            calls.write(out.name(parked).flag(isCallTried));
+            steps.write(out);
+        }
+
+        static Stall read(Decoder in) {
+            Stall stall = new Stall();
+            stall.parked = in.name();
+            stall.isCallTried = in.flag();
+            stall.calls = Span.read(in);
+            stall.steps = Span.read(in);
+            return stall;
+        }
+    }
+
+    /** A continuation that is ready, with the promises that it awaited. It may be cancelled while it waits. */
+    record StalledStep(long id, long[] promises) {
+        void write(Encoder out) {
+            out.name(id).names(promises);
+        }
+
+        static StalledStep read(Decoder in) {
+            return new StalledStep(in.name(), in.names());
+        }
+    }
+
+    public final ParkedTurns parkedTurns;
+    final Queues<Call> calls;
+
+    private final Store store;
+    private final Vats vats;
+    private final Continuations continuations;
+    private final Turns turns;
+    private final Protocol protocol;
+    private final Table<Stall> stalls;
+    private final Table<Call> stalledCalls;
+    private final Queues<StalledStep> steps;
+
+    /** By vat and promise: how many stalled steps awaited it. */
+    private final Table<Long> awaited;
+
+    Parking(
+            Store store,
+            Vats vats,
+            Continuations continuations,
+            Turns turns,
+            ParkedTurns parkedTurns,
+            Protocol protocol) {
+        this.store = store;
+        this.vats = vats;
+        this.continuations = continuations;
+        this.turns = turns;
+        this.parkedTurns = parkedTurns;
+        this.protocol = protocol;
+        stalls = store.table(Space.STALLS, Stall::write, Stall::read);
+        stalledCalls = store.table(Space.STALLED_CALLS, Call::writeFields, Call::readFields);
+        calls = new Queues<>(stalledCalls);
+        steps = new Queues<>(store.table(Space.STALLED_STEPS, StalledStep::write, StalledStep::read));
+        awaited = store.table(Space.STALLED_PROMISES, (count, out) -> out.number(count), Decoder::number);
+    }
+
+    /** Every parked turn. */
+    public List<ParkedTurn> list() {
+        return parkedTurns.rows.allKeys().stream()
+                .map(key -> describe(key.minor(), Objects.requireNonNull(parkedTurns.rows.peek(0, key.minor()))))
+                .toList();
+    }
+
+    ParkedTurn describe(long id, ParkedTurns.Row row) {
+        Stall stall = stalls.peek(row.vat, row.object);
+        long waiting = stall == null ? 0 : Math.max(0, stall.calls.length() + stall.steps.length() - 1);
+        return new ParkedTurn(
+                id, row.timeMillis, vats.nameOf(row.vat), row.object, row.isCall, row.failure, row.attempts, waiting);
+    }
+
+    /** The promises that a stalled call came through, if it is still there. */
+    long[] via(long object, long index) {
+        Call call = stalledCalls.peek(object, index);
+        return call == null ? Via.NONE : call.via();
+    }
+
+    /** Delivers a call to one of a program's objects, now or later. */
+    void deliver(Vat vat, Call call) {
+        if (stalls.peek(vat.id, call.target()) != null || followsStalledStep(vat, call)) {
+            calls.push(call.target(), stall(vat, call.target()).calls, call);
+            return;
+        }
+        turns.admit(vat, call);
+        Turn attempt = turns.deliver(vat, call);
+        if (attempt != null) {
+            Stall stall = stall(vat, call.target());
+            calls.push(call.target(), stall.calls, call);
+            parkCall(vat, stall, call, attempt);
+        }
+    }
+
+    /** Runs a continuation that is ready, now or later. */
+    void resume(Vat vat, long id, Continuation step) {
+        Stall stall = stalls.edit(vat.id, step.object);
+        if (stall != null) {
+            pushStep(vat, stall, id, step);
+            if (stall.parked == Names.NONE) {
+                // Each step that arrives lets one out, so that a loop of steps cannot keep the stall from emptying.
+                runStep(vat, step.object, stall);
+            }
+            return;
+        }
+        Turn attempt = turns.resume(vat, id, step);
+        if (attempt != null) {
+            stall = stall(vat, step.object);
+            pushStep(vat, stall, id, step);
+            park(vat, stall, id, step.object, false, attempt);
+        }
+    }
+
+    /**
+     * Acts on a {@link Mail.Resume}, and returns false if nothing more can go yet. The mail stays at the head of the inbox
+     * until then, since what it lets out is older than all the rest.
+     */
+    boolean drain(Vat vat, long object) {
+        Stall stall = stalls.edit(vat.id, object);
+        if (stall == null) {
+            return false;
+        }
+        ParkedTurns.Row parked = parkedTurns.rows.peek(0, stall.parked);
+        if (parked != null && parked.decision == ParkedTurns.Decision.WAIT) {
+            return false;
+        }
+        Call call = stall.calls.isEmpty() ? null : calls.get(object, stall.calls.head());
+        boolean isCallNext = parked == null ? stall.steps.isEmpty() : parked.isCall;
+        if (parked != null && parked.decision == ParkedTurns.Decision.FAIL) {
+            failParked(vat, stall, parked);
+        } else if (isCallNext && call != null && !followsStalledStep(vat, call)) {
+            runCall(vat, stall, call);
+        } else if (parked != null && parked.isCall) {
+            // Since it was parked, a step has come to await a promise that it came through. That step goes first.
+            unpark(stall);
+        } else if (!stall.steps.isEmpty()) {
+            runStep(vat, object, stall);
+        } else {
+            if (call == null) {
+                remove(vat, object);
+            }
+            return false;
+        }
+        return true;
+    }
+
+    /** Removes one thing that waits in an ended vat, and returns false if there was none. */
+    boolean dismantle(Vat vat) {
+        long[] objects = stalls.minors(vat.id, 0, 1);
+        for (long object : objects) {
+            Stall stall = Objects.requireNonNull(stalls.edit(vat.id, object));
+            unpark(stall);
+            if (stall.isCallTried) {
+                turns.fail(vat, popCall(vat, object, stall), Errors.vatEnded());
+            } else if (!stall.calls.isEmpty()) {
+                protocol.replies.reject(popCall(vat, object, stall), Errors.vatEnded());
+            } else if (!stall.steps.isEmpty()) {
+                popStep(vat, object, stall);
+            } else {
+                remove(vat, object);
+            }
+        }
+        return objects.length > 0;
+    }
+
+    private void runCall(Vat vat, Stall stall, Call call) {
+        if (turns.tellsFirst(vat, call)) {
+            return;
+        }
+        if (!stall.isCallTried) {
+            turns.admit(vat, call);
+        }
+        Turn attempt = turns.deliver(vat, call);
+        if (attempt != null) {
+            parkCall(vat, stall, call, attempt);
+        } else {
+            unpark(stall);
+            popCall(vat, call.target(), stall);
+        }
+    }
+
+    private void runStep(Vat vat, long object, Stall stall) {
+        long id = steps.get(object, stall.steps.head()).id;
+        Continuation step = continuations.peek(vat.id, id);
+        Turn attempt = step == null ? null : turns.resume(vat, id, step);
+        if (attempt != null) {
+            park(vat, stall, id, object, false, attempt);
+        } else {
+            unpark(stall);
+            popStep(vat, object, stall);
+        }
+    }
+
+    private void failParked(Vat vat, Stall stall, ParkedTurns.Row parked) {
+        Continuation step = continuations.peek(vat.id, stall.parked);
+        if (parked.isCall) {
+            turns.fail(vat, popCall(vat, parked.object, stall), parked.failure.asNotRun());
+        } else {
+            if (step != null) {
+                turns.fail(vat, stall.parked, step, parked.resolver, parked.failure);
+            }
+            popStep(vat, parked.object, stall);
+        }
+        unpark(stall);
+    }
+
+    private void parkCall(Vat vat, Stall stall, Call call, Turn attempt) {
+        if (!stall.isCallTried) {
+            stall.isCallTried = true;
+            protocol.clists.mention(vat.id, call.steps().first().value().references());
+        }
+        long id = stall.parked == Names.NONE ? store.fresh(Names.Kind.RECORD) : stall.parked;
+        park(vat, stall, id, call.target(), true, attempt);
+    }
+
+    private void park(Vat vat, Stall stall, long id, long object, boolean isCall, Turn attempt) {
+        stall.parked = id;
+        parkedTurns.park(id, vat.id, object, isCall, attempt);
+    }
+
+    private void unpark(Stall stall) {
+        parkedTurns.rows.remove(0, stall.parked);
+        stall.parked = Names.NONE;
+    }
+
+    private Call popCall(Vat vat, long object, Stall stall) {
+        Call call = calls.pop(object, stall.calls);
+        if (stall.isCallTried) {
+            stall.isCallTried = false;
+            protocol.clists.unmention(vat.id, call.steps().first().value().references());
+        }
+        return call;
+    }
+
+    private boolean followsStalledStep(Vat vat, Call call) {
+        return awaited.size() > 0 && Arrays.stream(call.via()).anyMatch(name -> awaited.peek(vat.id, name) != null);
+    }
+
+    private void pushStep(Vat vat, Stall stall, long id, Continuation step) {
+        long[] promises = Arrays.stream(step.promises).filter(Names::isPromise).toArray();
+        steps.push(step.object, stall.steps, new StalledStep(id, promises));
+        protocol.clists.mention(vat.id, promises);
+        for (long promise : promises) {
+            awaited.put(vat.id, promise, Objects.requireNonNullElse(awaited.peek(vat.id, promise), 0L) + 1);
+        }
+    }
+
+    private void popStep(Vat vat, long object, Stall stall) {
+        long[] promises = steps.pop(object, stall.steps).promises;
+        for (long promise : promises) {
+            long others = Objects.requireNonNull(awaited.remove(vat.id, promise)) - 1;
+            if (others > 0) {
+                awaited.add(vat.id, promise, others);
+            } else {
+                wakeTarget(vat, protocol.clists.peek(vat.id, promise));
+            }
+        }
+        protocol.clists.unmention(vat.id, promises);
+    }
+
+    /** Calls that came through a promise have settled it, so its entry says whose stall they are in. */
+    private void wakeTarget(Vat vat, @Nullable Entry promise) {
+        if (promise != null
+                && promise.outcome() instanceof Outcome.Reference(long target)
+                && stalls.peek(vat.id, target) != null
+                && !vat.isEnding) {
+            vats.post(vat.id, new Mail.Resume(target));
+        }
+    }
+
+    private Stall stall(Vat vat, long object) {
+        return stalls.editOrAdd(vat.id, object, () -> {
+            protocol.exports.hold(object, 1);
+            return new Stall();
+        });
+    }
+
+    private void remove(Vat vat, long object) {
+        stalls.remove(vat.id, object);
+        protocol.exports.release(object, 1);
+    }
+}
