@@ -15,8 +15,11 @@ public interface Host extends FrontDesk {
     /** At the name's shard. */
     Remote find(String name, Reach reach);
 
-    /** At the name's shard. */
-    Remote register(Order order, boolean mayExist, Reach reach);
+    /** At the name's shard. {@code beside} is the kernel of the vat that the new one goes beside. */
+    Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);
+
+    /** At the name's shard: its vat's kernel, or a negative number. */
+    Promise<Integer> locate(String name);
 
     /** At the name's shard. */
     Promise<Void> unregister(String name, Reach reach);
@@ -30,7 +33,7 @@ public interface Host extends FrontDesk {
     /** At the key's shard. */
     Promise<Object> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
 
-    /** At the shard of the vat that the new one goes beside. */
+    /** Nothing sends this, but format 1 may have saved one on its way. */
     Remote buildBeside(String neighbour, Order order);
 
     /** At the kernel that gets the vat. */

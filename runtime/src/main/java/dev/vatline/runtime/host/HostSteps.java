@@ -14,10 +14,25 @@ interface HostSteps {
 
     void forgetKey(KeyedCalls.Key key);
 
+    Remote findNow(String name, Reach reach);
+
+    Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);
+
+    Promise<List<Directory.Entry>> describeNow(String name);
+
+    void leftQueue(String name);
+
+    Promise<List<Directory.Entry>> goOnListing(ShardListing listing);
+
+    Promise<Integer> located(Promise<List<Directory.Entry>> entry);
+
+    Remote buildIn(Promise<Integer> kernel, Order order);
+
     Remote registered(String name, Promise<Remote> built);
 
     Promise<Void> unregisterBuilt(String name, Reach reach);
 
+    /** Only format 1 saved this. */
     Remote neighbourBuilt(String neighbour, Promise<Remote> root, Order order);
 
     Remote fetched(Order order, Promise<Void> program);

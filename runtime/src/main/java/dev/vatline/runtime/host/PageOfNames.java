@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 record PageOfNames(String prefix, String after, int limit, Reach reach, int share) {
     /** The order of the shards' keys, which differs from String's for characters past U+FFFF. */
-    private static final Comparator<Directory.Entry> BY_NAME =
-            Comparator.comparing(entry -> entry.name().getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+    static final Comparator<String> NAME_ORDER =
+            Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+
+    private static final Comparator<Directory.Entry> BY_NAME = Comparator.comparing(Directory.Entry::name, NAME_ORDER);
 
     /** The share is about four standard deviations above the mean. */
     static PageOfNames of(String prefix, String after, int limit, Reach reach, int shards) {

@@ -42,7 +42,10 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         if (grant != null && !grant.mayLookUp(order.name())) {
             throw new Refusals.NotAllowed("this token may not look up " + order.name() + ", so it may not create it");
         }
-        return hosts().shardOf(order.name()).register(order, mayExist, reachOf(caller));
+        // Asked from here, it keeps its place among this caller's other requests about the neighbour.
+        Optional<Promise<Integer>> beside =
+                order.beside().map(neighbour -> hosts().shardOf(neighbour).locate(neighbour));
+        return hosts().shardOf(order.name()).register(order, mayExist, reachOf(caller), beside);
     }
 
     @Override

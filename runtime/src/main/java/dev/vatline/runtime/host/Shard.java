@@ -1,19 +1,25 @@
 package dev.vatline.runtime.host;
 
-import dev.vatline.api.Cursor;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** One host's part of the directory: the names that hash to it. */
-record Shard(Table<String, Listing> vats, Hosts hosts, Waits waits) {
+/**
+ * One host's part of the directory: the names that hash to it. Requests about one name take effect in the order in which
+ * they arrive, so those that find its vat still being built wait in a queue.
+ *
+ * @param queues for each name that has a queue, the result of its last request
+ */
+record Shard(Table<String, Listing> vats, Table<String, Remote> queues, Hosts hosts, Waits waits) {
     /**
      * One name.
      *
@@ -24,16 +30,27 @@ record Shard(Table<String, Listing> vats, Hosts hosts, Waits waits) {
     /** Two vats that are each placed beside the other would otherwise wait for ever. */
     private static final Duration NEIGHBOUR_TIMEOUT = Duration.ofMinutes(1);
 
-    private static final int ROWS_READ_AT_ONCE = 1000;
+    private static final int NOWHERE = -1;
 
     Remote find(String name, Reach reach) {
+        return inOrder(name, () -> findNow(name, reach), steps -> steps.findNow(name, reach));
+    }
+
+    Remote findNow(String name, Reach reach) {
         return listing(name, reach).root();
     }
 
-    Remote register(Order order, boolean mayExist, Reach reach) {
+    Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
+        return inOrder(
+                order.name(),
+                () -> registerNow(order, mayExist, reach, beside),
+                steps -> steps.registerNow(order, mayExist, reach, beside));
+    }
+
+    Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
         if (vats.containsKey(order.name())) {
             if (mayExist) {
-                return find(order.name(), reach);
+                return findNow(order.name(), reach);
             }
             throw new Refusals.VatExists(order.name());
         }
@@ -42,7 +59,7 @@ record Shard(Table<String, Listing> vats, Hosts hosts, Waits waits) {
             throw new Refusals.NoSuchVat(order.name());
         }
         Remote built = order.beside().isPresent()
-                ? hosts.shardOf(order.beside().get()).buildBeside(order.beside().get(), order)
+                ? buildBeside(order, beside)
                 : hosts.chosenFor(order).build(order);
         // The creator hears through this step, so that after a failure it finds the name free.
         Remote root = waits.after(built).registered(order.name(), Promise.of(built));
@@ -61,7 +78,12 @@ record Shard(Table<String, Listing> vats, Hosts hosts, Waits waits) {
     }
 
     Promise<Void> unregister(String name, Reach reach) {
-        Remote root = find(name, reach);
+        return inOrder(name, () -> unregisterBuilt(name, reach), steps -> steps.unregisterBuilt(name, reach));
+    }
+
+    Promise<Void> unregisterBuilt(String name, Reach reach) {
+        Remote root = findNow(name, reach);
+        // Only a step that format 1 saved, which is in no queue, can find this.
         if (!isBuilt(root)) {
             return waits.after(root).unregisterBuilt(name, reach);
         }
@@ -69,44 +91,78 @@ record Shard(Table<String, Listing> vats, Hosts hosts, Waits waits) {
         return hosts.at(kernelOf(root)).demolish(root);
     }
 
-    Remote buildBeside(String neighbour, Order order) {
-        Promise<Remote> root = Promise.of(find(neighbour, Reach.UNLIMITED));
-        return root.isSettled()
-                ? neighbourBuilt(neighbour, root, order)
-                : waits.after(List.of(root), NEIGHBOUR_TIMEOUT).neighbourBuilt(neighbour, root, order);
+    /** The name's entry, or none. */
+    Promise<List<Directory.Entry>> describe(String name) {
+        return inOrder(name, () -> describeNow(name), steps -> steps.describeNow(name));
     }
 
-    Remote neighbourBuilt(String neighbour, Promise<Remote> root, Order order) {
-        if (!root.succeeded()) {
-            throw new Refusals.NoSuchVat(neighbour);
-        }
-        return hosts.at(kernelOf(root.get())).build(order);
+    Promise<List<Directory.Entry>> describeNow(String name) {
+        return Promise.of(Stream.ofNullable(vats.get(name))
+                .filter(vat -> isBuilt(vat.root()))
+                .map(vat -> entry(name, vat))
+                .toList());
     }
 
-    List<Directory.Entry> list(String prefix, String after, int limit, Reach reach) {
-        Cursor range = vats.startingWith(prefix);
-        byte[] pastAfter = vats.range(after + '\0', null).from();
-        if (Arrays.compareUnsigned(pastAfter, range.from()) > 0) {
-            range = new Cursor(pastAfter, range.to(), false);
+    Directory.Entry entry(String name, Listing vat) {
+        int kernel = kernelOf(vat.root());
+        return new Directory.Entry(name, vat.program(), vat.className(), kernel, hosts.regionOf(kernel));
+    }
+
+    Promise<Integer> locate(String name) {
+        Promise<List<Directory.Entry>> entry = describe(name);
+        return entry.isSettled()
+                ? located(entry)
+                : waits.after(List.of(entry), NEIGHBOUR_TIMEOUT).located(entry);
+    }
+
+    static Promise<Integer> located(Promise<List<Directory.Entry>> entry) {
+        return Promise.of(
+                entry.succeeded() && !entry.get().isEmpty()
+                        ? entry.get().getFirst().kernel()
+                        : NOWHERE);
+    }
+
+    /** A request that format 1 saved has not asked for its neighbour's kernel yet. */
+    Remote buildBeside(Order order, Optional<Promise<Integer>> asked) {
+        String neighbour = order.beside().orElseThrow();
+        Promise<Integer> kernel = asked.orElseGet(() -> hosts.shardOf(neighbour).locate(neighbour));
+        return waits.after(kernel).buildIn(kernel, order);
+    }
+
+    Remote buildIn(Promise<Integer> kernel, Order order) {
+        if (kernel.get() == NOWHERE) {
+            throw new Refusals.NoSuchVat(order.beside().orElseThrow());
         }
-        List<Directory.Entry> entries = new ArrayList<>();
-        // The first read is enough, unless some rows are out of reach or still being built.
-        int rows = limit;
-        for (boolean more = true; more && entries.size() < limit; ) {
-            Table.Page<String, Listing> page = vats.read(range, rows);
-            rows = ROWS_READ_AT_ONCE;
-            for (Table.Row<String, Listing> row : page.rows()) {
-                Listing vat = row.value();
-                if (entries.size() < limit && isBuilt(vat.root()) && reach.covers(row.key(), vat.program())) {
-                    int kernel = kernelOf(vat.root());
-                    entries.add(new Directory.Entry(
-                            row.key(), vat.program(), vat.className(), kernel, hosts.regionOf(kernel)));
-                }
-            }
-            range = page.rest();
-            more = page.hasMore();
+        return hosts.at(kernel.get()).build(order);
+    }
+
+    void leftQueue(String name) {
+        Remote last = queues.get(name);
+        if (last != null && Promise.of(last).isSettled()) {
+            queues.remove(name);
         }
-        return entries;
+    }
+
+    boolean isBuilt(Remote root) {
+        return !Names.isPromise(hosts.nameOf(root));
+    }
+
+    /** What a new request about a name must wait for, if anything. */
+    private @Nullable Remote ahead(String name) {
+        Remote last = queues.get(name);
+        Listing vat = last == null ? vats.get(name) : null;
+        return vat == null || isBuilt(vat.root()) ? last : vat.root();
+    }
+
+    private <R extends Remote> R inOrder(String name, Supplier<R> now, Function<HostSteps, R> later) {
+        Remote ahead = ahead(name);
+        if (ahead == null) {
+            return now.get();
+        }
+        R result = later.apply(waits.after(ahead));
+        queues.put(name, result);
+        waits.after(result).leftQueue(name);
+        return result;
     }
 
     private Listing listing(String name, Reach reach) {
@@ -116,10 +172,6 @@ record Shard(Table<String, Listing> vats, Hosts hosts, Waits waits) {
         }
         reach.check(name, listing.program());
         return listing;
-    }
-
-    private boolean isBuilt(Remote root) {
-        return !Names.isPromise(hosts.nameOf(root));
     }
 
     private int kernelOf(Remote root) {

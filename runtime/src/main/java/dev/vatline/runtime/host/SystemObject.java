@@ -32,6 +32,7 @@ public final class SystemObject extends Reception {
     private final Table<String, Promise<Void>> gates = table();
 
     private final Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
+    private final Table<String, Remote> queues = table();
 
     private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
@@ -91,8 +92,18 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Remote register(Order order, boolean mayExist, Reach reach) {
-        return shard().register(order, mayExist, reach);
+    public Remote findNow(String name, Reach reach) {
+        return shard().findNow(name, reach);
+    }
+
+    @Override
+    public Remote register(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
+        return shard().register(order, mayExist, reach, beside);
+    }
+
+    @Override
+    public Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside) {
+        return shard().registerNow(order, mayExist, reach, beside);
     }
 
     @Override
@@ -107,22 +118,53 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<Void> unregisterBuilt(String name, Reach reach) {
-        return shard().unregister(name, reach);
+        return shard().unregisterBuilt(name, reach);
+    }
+
+    @Override
+    public Promise<List<Directory.Entry>> describeNow(String name) {
+        return shard().describeNow(name);
+    }
+
+    @Override
+    public void leftQueue(String name) {
+        shard().leftQueue(name);
     }
 
     @Override
     public Promise<List<Directory.Entry>> listShard(String prefix, String after, int limit, Reach reach) {
-        return Promise.of(shard().list(prefix, after, limit, reach));
+        requireHost();
+        return goOnListing(ShardListing.start(prefix, after, limit, reach));
+    }
+
+    @Override
+    public Promise<List<Directory.Entry>> goOnListing(ShardListing listing) {
+        return listing.finish(shard());
+    }
+
+    @Override
+    public Promise<Integer> locate(String name) {
+        return shard().locate(name);
+    }
+
+    @Override
+    public Promise<Integer> located(Promise<List<Directory.Entry>> entry) {
+        return Shard.located(entry);
+    }
+
+    @Override
+    public Remote buildIn(Promise<Integer> kernel, Order order) {
+        return shard().buildIn(kernel, order);
     }
 
     @Override
     public Remote buildBeside(String neighbour, Order order) {
-        return shard().buildBeside(neighbour, order);
+        return shard().buildBeside(order, Optional.empty());
     }
 
     @Override
     public Remote neighbourBuilt(String neighbour, Promise<Remote> root, Order order) {
-        return shard().neighbourBuilt(neighbour, root, order);
+        return buildBeside(neighbour, order);
     }
 
     @Override
@@ -220,7 +262,7 @@ public final class SystemObject extends Reception {
 
     private Shard shard() {
         requireHost();
-        return new Shard(vats, hosts, this::waitFor);
+        return new Shard(vats, queues, hosts, this::waitFor);
     }
 
     private Builder builder() {

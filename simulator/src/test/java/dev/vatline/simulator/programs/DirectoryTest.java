@@ -15,9 +15,14 @@ import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
     interface Box extends Remote {
@@ -175,6 +180,69 @@ class DirectoryTest {
                     .forEach(vat -> listed.add(vat.name()));
         }
         assertThat(listed).isEqualTo(names);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void callsSentWithoutWaitingGiveWhatTheyWouldOneAtATime(long seed) {
+        var random = new Random(seed);
+        List<String> names = List.of("a", "b", "c", "d");
+        Map<String, Long> totals = new TreeMap<>();
+        List<Object> expected = new ArrayList<>();
+        List<Promise<?>> results = new ArrayList<>();
+        for (long first = 100; first < 250; first++) {
+            String name = names.get(random.nextInt(names.size()));
+            String neighbour = random.nextInt(3) == 0 ? names.get(random.nextInt(names.size())) : null;
+            boolean isRefused = random.nextInt(4) == 0;
+            boolean exists = totals.containsKey(name);
+            Blueprint plain = Blueprint.of(Counter.class, isRefused ? -1 : first, null);
+            Blueprint blueprint = neighbour == null ? plain.onKernel(random.nextInt(6)) : plain.beside(neighbour);
+            switch (random.nextInt(6)) {
+                case 0, 1 -> {
+                    results.add(client.end(name));
+                    expected.add(totals.remove(name) == null ? "NoSuchVat" : "done");
+                }
+                case 2 -> {
+                    results.add(Promise.of(client.lookup(name, Box.class)));
+                    expected.add(exists ? "done" : "NoSuchVat");
+                }
+                case 3 -> {
+                    results.add(client.list("", "", 3));
+                    expected.add(totals.keySet().stream().limit(3).toList());
+                }
+                default -> {
+                    boolean mayExist = random.nextBoolean();
+                    results.add(Promise.of(
+                            mayExist
+                                    ? client.getOrCreate(name, Box.class, blueprint)
+                                    : client.create(name, Box.class, blueprint)));
+                    if (exists) {
+                        expected.add(mayExist ? "done" : "VatExists");
+                    } else if (neighbour != null && !totals.containsKey(neighbour)) {
+                        expected.add("NoSuchVat");
+                    } else if (isRefused) {
+                        expected.add("Refusal");
+                    } else {
+                        totals.put(name, first);
+                        expected.add("done");
+                    }
+                }
+            }
+            world.run(Duration.ofMillis(random.nextInt(4) == 0 ? random.nextInt(200) : 0));
+        }
+        assertThat(results.stream().map(this::outcome).toList()).isEqualTo(expected);
+        totals.forEach((name, total) ->
+                assertThat(client.await(client.lookup(name, Box.class).add(0))).isEqualTo(total));
+    }
+
+    private Object outcome(Promise<?> result) {
+        try {
+            return client.await(result) instanceof List<?> vats
+                    ? vats.stream().map(vat -> ((Directory.Entry) vat).name()).toList()
+                    : "done";
+        } catch (Failure failure) {
+            return failure.type();
+        }
     }
 
     private void assertFails(Remote result, String type) {
