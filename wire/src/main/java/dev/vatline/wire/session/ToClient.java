@@ -23,14 +23,20 @@ public sealed interface ToClient {
     /** Why an incarnation is over. */
     enum Cause {
         /** It passed a cap. It has been told of every request that was saved, and the others never run. */
-        CUT,
-        LEFT,
-        EXPIRED,
-        TAKEN_OVER,
+        CUT(0),
+        LEFT(1),
+        EXPIRED(2),
+        TAKEN_OVER(3),
         /** The client has seen what the kernel has no record of. */
-        LOST_HISTORY,
+        LOST_HISTORY(4),
         /** The client broke this protocol. */
-        BREACH
+        BREACH(5);
+
+        private final int code;
+
+        Cause(int code) {
+            this.code = code;
+        }
     }
 
     /**
@@ -56,7 +62,7 @@ public sealed interface ToClient {
             case Saved(long request) -> out.tag(1).number(request);
             case Numbered(long number, Event event) -> event.write(out.tag(2).number(number));
             case Ended(Cause cause, String reason) ->
-                out.tag(3).number(cause.ordinal()).text(reason);
+                out.tag(3).number(cause.code).text(reason);
             case Displaced _ -> out.tag(4);
             case Slowed _ -> out.tag(5);
         }
