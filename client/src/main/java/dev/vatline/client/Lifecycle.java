@@ -10,15 +10,22 @@ import dev.vatline.wire.Outcome;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Starts a client's session, and ends it. */
 final class Lifecycle {
+    private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+
     private final ClientOptions options;
     private final Environment environment;
     private final Session session;
 
     /** A short session that asks the directory which kernel has a lasting one. */
     private volatile @Nullable Session scout;
+
+    /** Completes when both sessions have ended. */
+    private final CompletableFuture<Void> gone = new CompletableFuture<>();
 
     Lifecycle(ClientOptions options, Environment environment, Session session) {
         this.options = options;
@@ -29,11 +36,18 @@ final class Lifecycle {
     void start() {
         var _ = session.ended.thenAccept(reason -> {
             Session unfinished = scout;
-            if (unfinished != null) {
+            if (unfinished == null) {
+                gone.complete(null);
+                return;
+            }
+            var _ = unfinished.ended.thenRun(() -> gone.complete(null));
+            if (reason.equals(Failures.CLOSED)) {
+                unfinished.onLoop(unfinished::leave);
+            } else {
                 unfinished.end(reason);
             }
-            environment.threads().shutDown();
         });
+        var _ = gone.thenRun(environment.threads()::shutDown);
         String name = options.session();
         session.onLoop(name == null ? session::start : () -> findSession(name));
     }
@@ -56,7 +70,7 @@ final class Lifecycle {
         var _ = (fromExportedMethod ? CompletableFuture.completedFuture(null) : running)
                 .thenRun(() -> session.onLoop(session::leave));
         boolean endedBefore = session.ended.isDone();
-        environment.threads().block(session.ended);
+        environment.threads().block(gone);
         if (!endedBefore && session.lostWork()) {
             Outcome.Failure reason = session.ended.join();
             throw Outcomes.toFailure(Failures.unknown(
@@ -73,11 +87,19 @@ final class Lifecycle {
         session.onLoop(this::giveUp);
     }
 
-    Loop.Timer giveUpLater() {
-        return environment.loop().schedule(Waits.nanos(options.patience()), this::giveUp);
+    void giveUpLater() {
+        Loop.Timer timer = environment.loop().schedule(Waits.nanos(options.patience()), () -> {
+            LOG.warn("No kernel confirmed the close within {}, so the session stays until it expires", patience());
+            giveUp();
+        });
+        var _ = gone.thenRun(timer::cancel);
     }
 
     private void giveUp() {
+        Session unfinished = scout;
+        if (unfinished != null) {
+            unfinished.end(Failures.CLOSED);
+        }
         session.end(Failures.CLOSED);
     }
 
@@ -85,6 +107,7 @@ final class Lifecycle {
     private void findSession(String name) {
         Session asking = new Session(options.named(null), environment);
         scout = asking;
+        var _ = asking.ended.thenRun(() -> scout = null);
         asking.start();
         Promise<Integer> kernel = new HostDirectory(asking.scope, 0, "").claimSession(name);
         Held answer = asking.scope.own(Objects.requireNonNull(References.handleOf(kernel)));
@@ -96,7 +119,6 @@ final class Lifecycle {
                         session.end(Failures.notRun(failure.type(), failure.message()));
                         return;
                     }
-                    scout = null;
                     session.route.learn(asking.route.map());
                     session.route.use(kernel.get());
                     session.start();

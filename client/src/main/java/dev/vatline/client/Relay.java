@@ -135,8 +135,7 @@ public final class Relay {
     public void close() {
         session.onLoop(() -> {
             var _ = session.deliveries.stop();
-            Loop.Timer patience = lifecycle.giveUpLater();
-            var _ = session.ended.thenRun(patience::cancel);
+            lifecycle.giveUpLater();
             session.holdEvents(false);
             session.leave();
         });

@@ -28,9 +28,6 @@ final class Session implements Line.Owner {
     /** How long a new session waits for its kernel, if any other would do. */
     private static final int TICKS_TO_CHOOSE_AGAIN = 50;
 
-    /** How long to wait for the kernel to confirm a departure. If it never hears, the session expires. */
-    private static final long LEAVE_NANOS = 3_000_000_000L;
-
     /** Completes when the session can send, and the objects of earlier processes are known. */
     final CompletableFuture<Void> ready = new CompletableFuture<>();
 
@@ -52,6 +49,10 @@ final class Session implements Line.Owner {
     private final Ticker ticker;
     private String name = "";
     private long incarnation;
+
+    /** Whether a kernel may have started the session, though no answer has said so yet. */
+    private boolean mayExist;
+
     private boolean resuming;
     private boolean attached;
     private boolean holdsEvents;
@@ -89,7 +90,10 @@ final class Session implements Line.Owner {
         ticker.again(false);
     }
 
-    /** Takes no more work, and ends the incarnation once all that it has taken is saved. */
+    /**
+     * Takes no more work, and ends the incarnation once all that it has taken is saved. It tells each new leader until
+     * one confirms, so the caller must limit the wait.
+     */
     void leave() {
         scope.intake.close(Failures.CLOSED);
         leaving = true;
@@ -139,6 +143,7 @@ final class Session implements Line.Owner {
     @Override
     public void opened() {
         attached = false;
+        mayExist = true;
         line.send(List.of(
                 new FromClient.Attach(name, options.session() != null, incarnation, resuming, receipts.seen())));
     }
@@ -243,11 +248,18 @@ final class Session implements Line.Owner {
             return;
         }
         line.tick();
-        if (!resuming && options.session() == null && ++ticksUnattached % TICKS_TO_CHOOSE_AGAIN == 0) {
+        if (!resuming
+                && !isOwedLeave()
+                && options.session() == null
+                && ++ticksUnattached % TICKS_TO_CHOOSE_AGAIN == 0) {
             chooseAgain();
         }
         scope.holdings.collect();
         flush(true);
+    }
+
+    private boolean isOwedLeave() {
+        return leaving && unbound.isEmpty();
     }
 
     private void chooseAgain() {
@@ -265,7 +277,7 @@ final class Session implements Line.Owner {
         while (!unbound.isEmpty() && outbox.unsavedRequests() < width && bind(unbound.element())) {
             unbound.remove();
         }
-        if (leaving && !resuming && unbound.isEmpty()) {
+        if (isOwedLeave() && !mayExist) {
             end(Failures.CLOSED);
         } else {
             flush(false);
@@ -308,10 +320,9 @@ final class Session implements Line.Owner {
             }
             line.send(packet);
         }
-        if (leaving && outbox.isEmpty() && unbound.isEmpty()) {
+        if (isOwedLeave() && outbox.isEmpty()) {
             leaveSent = true;
             line.send(List.of(new FromClient.Leave()));
-            environment.loop().schedule(LEAVE_NANOS, () -> end(Failures.CLOSED));
         }
     }
 

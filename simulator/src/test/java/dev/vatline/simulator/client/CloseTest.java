@@ -1,0 +1,75 @@
+package dev.vatline.simulator.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A client that has closed leaves nothing behind, whatever happens to its kernel's leader meanwhile. */
+class CloseTest {
+    private static final int MOMENTS = 40;
+
+    private final World world = World.plan().regions("east").start();
+
+    @Test
+    void closeWaitsOutASlowChangeOfLeader() {
+        Client client = world.clientProcess("leaver", "east", options -> options.onKernel(0))
+                .client();
+        var _ = ClientTestBase.desk(client, "desk", 1).pending();
+        client.awaitSaved();
+        List.of(world.node("east-0"), world.node("east-1")).forEach(SimulatedNode::pause);
+        world.after(Duration.ofSeconds(8), world::heal);
+
+        client.close();
+
+        world.heal();
+        world.settle();
+        assertThat(world.census().sessions()).isZero();
+    }
+
+    @Test
+    void aClientThatClosesAtAnyMomentOfItsStartLeavesNoSession() {
+        for (int moment = 0; moment < MOMENTS; moment++) {
+            Client client = world.client("east");
+            world.run(Duration.ofNanos(100_000L * moment));
+            client.close();
+        }
+
+        world.settle();
+        assertThat(world.census().sessions()).isZero();
+    }
+
+    /** A named client first opens another session, to ask where its own is. */
+    @Test
+    void aNamedClientThatClosesAtAnyMomentOfItsStartLeavesOnlyItsOwnSession() {
+        for (int moment = 0; moment < MOMENTS; moment++) {
+            Client client = world.clientProcess("named-" + moment, "east", options -> options.named("named"))
+                    .client();
+            world.run(Duration.ofNanos(400_000L * moment));
+            client.close();
+        }
+
+        world.assertTablesEmpty();
+        assertThat(world.census().sessions()).isOne();
+    }
+
+    @Test
+    void closeGivesUpQuietlyAfterItsPatienceIfAllWasSaved() {
+        Client client = world.clientProcess("leaver", "east", options -> options.withPatience(Duration.ofSeconds(5)))
+                .client();
+        client.kernel();
+        world.losePower();
+        long startNanos = world.nowNanos();
+
+        client.close();
+
+        assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isEqualTo(Duration.ofSeconds(5));
+        world.heal();
+        world.skip(Duration.ofMinutes(21));
+        assertThat(world.census().sessions()).isZero();
+    }
+}
