@@ -15,6 +15,9 @@ import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.runtime.program.ClassPathProgram;
+import dev.vatline.runtime.program.HostSettings;
+import dev.vatline.runtime.vat.Code;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
 import java.net.URI;
@@ -62,7 +65,7 @@ public final class NodeProcess implements AutoCloseable {
                 LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
                 new SecureRandom().nextLong(),
                 Usage::ofThisProcess);
-        ClassLoader programs = loaderOf(config.programs());
+        Code programs = new ClassPathProgram(loaderOf(config.programs()));
         Tuning tuning = config.tuning()
                 .forHeap(Runtime.getRuntime().maxMemory(), founding.layout().kernelsPerNode());
         node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, programs), _ -> {});
@@ -84,6 +87,7 @@ public final class NodeProcess implements AutoCloseable {
 
     /** Returns once the node is listening. Throws, with a message for an operator, if it cannot. */
     public static NodeProcess start(NodeConfig config) {
+        HostSettings.requireStandard();
         Tls tls = config.readTls();
         Charter founding = config.founding();
         DataFolder folder = openData(config);
@@ -157,7 +161,7 @@ public final class NodeProcess implements AutoCloseable {
                                 "cloud.region", config.region()));
     }
 
-    private static KernelOpener opener(Topology topology, ClassLoader programs) {
+    private static KernelOpener opener(Topology topology, Code programs) {
         VatRuntime runtime = new VatRuntime(
                 topology,
                 programs,

@@ -3,7 +3,8 @@ package dev.vatline.runtime;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
-import dev.vatline.runtime.program.Lifeguard;
+import dev.vatline.runtime.program.GuardedDelivery;
+import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Runaways;
 import dev.vatline.runtime.vat.Backstop;
@@ -23,21 +24,28 @@ public final class VatRuntime {
         this(topology, classPath, Runnable::run);
     }
 
+    /** Vats with no deployed program run the very classes of {@code classPath}, unmetered, as a test needs. */
+    public VatRuntime(Topology topology, ClassLoader classPath, Executor loader) {
+        this(topology, Code.of(classPath), loader);
+    }
+
     /**
-     * Vats with no deployed program get their classes from {@code classPath}. Those are not checked or metered.
+     * Also gives the whole process the time zone and locale that programs see.
      *
+     * @param classPath for vats with no deployed program
      * @param loader checks and loads new jars while turns go on. Its threads must be platform threads.
      */
-    public VatRuntime(Topology topology, ClassLoader classPath, Executor loader) {
+    public VatRuntime(Topology topology, Code classPath, Executor loader) {
+        HostSettings.standardize();
         this.cache = new ProgramCache(loader);
         this.topology = topology;
-        this.classPath = Code.of(classPath);
+        this.classPath = classPath;
     }
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(int kernel, Settings settings) {
         Programs programs =
                 new KernelPrograms(kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
-        return programs.runningWith(new Backstop(Lifeguard.around(runaways.around(programs)))::run);
+        return programs.runningWith(GuardedDelivery.around(new Backstop(runaways.around(programs)))::run);
     }
 }

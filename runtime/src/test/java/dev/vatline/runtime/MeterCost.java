@@ -1,5 +1,6 @@
 package dev.vatline.runtime;
 
+import dev.vatline.runtime.program.ClassPathProgram;
 import dev.vatline.runtime.program.LoadedProgram;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.values.Values;
@@ -13,7 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 
-/** Times whole turns of one jar, deployed and on a plain class path. Run its main method on the test class path. */
+/** Times whole turns of one jar, deployed, on a node's class path or unmetered. Run its main method on the test class path. */
 public final class MeterCost {
     private static final int ROUNDS = 9;
     private static final long ROUND_NANOS = 100_000_000;
@@ -77,7 +78,12 @@ public final class MeterCost {
         Path file = Files.write(Files.createTempFile("program", ".jar"), jar);
         try (var loader = new URLClassLoader(new URL[] {file.toUri().toURL()})) {
             // One process for each, or the JDK's code would be compiled for both.
-            Bench bench = Jars.bench(arguments[0].equals("deployed") ? LoadedProgram.load(jar) : Code.of(loader));
+            Bench bench = Jars.bench(
+                    switch (arguments[0]) {
+                        case "deployed" -> LoadedProgram.load(jar);
+                        case "class-path" -> new ClassPathProgram(loader);
+                        default -> Code.of(loader);
+                    });
             long app = bench.create("app.App");
             for (String job : JOBS) {
                 Object answer = bench.ask(app, job, 1000);

@@ -2,14 +2,12 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.api.Durable;
 import dev.vatline.api.spi.CurrentTurn;
-import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import java.lang.classfile.ClassModel;
 import java.lang.reflect.Modifier;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,17 +18,17 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** One version of a deployed program: checked, metered and initialized, in a class loader of its own. */
-public final class LoadedProgram implements Code {
+public final class LoadedProgram extends MeteredCode {
     /** How a {@link ValueException} starts if it is about a field or a method. */
     private static final Pattern MEMBER_AT_FAULT = Pattern.compile("(?:field )?[^ .]+\\.([^ .:]+): ");
 
     private final Map<String, ObjectType> durableTypes = new TreeMap<>();
-    private Duration maxProcessorTime = Meter.MAX_PROCESSOR_TIME;
 
     /** What initializers make can stay for good, so all of them share one turn's allowance. */
     private long initializersBytes;
 
     private LoadedProgram(Map<String, ClassModel> models) {
+        super(Budget.DEPLOYED);
         Places places = new Places(models);
         new Inspector(models, places).inspect();
         ProgramLoader loader = new ProgramLoader(models, places);
@@ -52,11 +50,6 @@ public final class LoadedProgram implements Code {
         } finally {
             CurrentTurn.set(outer);
         }
-    }
-
-    /** Lets a test of many runaway turns wait less for each. */
-    void limitProcessorTime(Duration limit) {
-        maxProcessorTime = limit;
     }
 
     public Collection<ObjectType> durableTypes() {
@@ -81,26 +74,6 @@ public final class LoadedProgram implements Code {
     @Override
     public String savedName(ObjectType type) {
         return type.savedName();
-    }
-
-    @Override
-    public void startBudget() {
-        Meter.current().start(maxProcessorTime);
-    }
-
-    @Override
-    public void checkBudget() {
-        Meter.current().throwIfAborted();
-    }
-
-    @Override
-    public void endBudget() {
-        Meter.current().end();
-    }
-
-    @Override
-    public void noteThrown(Throwable error) {
-        Meter.current().noteThrown(error);
     }
 
     /** All at once and now, because an initializer that was aborted in one vat's turn would fail every vat. */

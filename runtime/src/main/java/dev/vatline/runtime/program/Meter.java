@@ -8,21 +8,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the turn on one thread has used. A deployed program's code calls it: see {@link Metering}. Once a limit is
+ * What the turn on one thread has used. A program's code calls it: see {@link Metering}. Once a limit is
  * passed, every later call throws, so catching the error gains a program nothing.
  */
 public final class Meter {
-    /** Method calls and loop iterations. */
-    static final long MAX_STEPS = 50_000_000;
-
-    /** For the time inside the JDK's methods. It is well below the silence after which followers elect a new leader. */
-    static final Duration MAX_PROCESSOR_TIME = Duration.ofMillis(500);
-
     /** See {@link Runaways}. */
     static final Duration HURRIED_PROCESSOR_TIME = Duration.ofMillis(25);
-
-    /** Nested calls of the program's own methods. */
-    static final int MAX_DEPTH = 1000;
 
     /** All that is allocated, whether or not it is still in use. One more call can double it, and must still fit. */
     static final long MAX_ALLOCATED_BYTES =
@@ -31,7 +22,10 @@ public final class Meter {
     static final com.sun.management.ThreadMXBean THREADS =
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
 
+    static final String OVERFLOW = "it overflowed the stack";
+
     private static final String TOO_MUCH_MEMORY = "it allocated more than " + (MAX_ALLOCATED_BYTES >> 20) + " MiB";
+    private static final String FULL_HEAP = "it was filling the heap";
     private static final long MAX_NUMBER_BITS = 100_000;
     private static final int STEPS_BETWEEN_CHECKS = 4096;
 
@@ -40,30 +34,36 @@ public final class Meter {
 
     private static final int SMALL_CALL_BYTES = 4096;
 
-    private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(() -> {
-        Meter meter = new Meter();
-        Watchdog.watch(new Watch(Thread.currentThread(), meter));
-        return meter;
-    });
+    private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::new);
 
     /** Ends a turn that passed a limit. */
     public static final class TurnAborted extends Error {
         final String reason;
 
         TurnAborted(String reason) {
-            super("the turn was undone because " + reason, null, false, true);
+            // A plus sign would be linked at its first use, which can be at the end of the stack, and then fail for
+            // good.
+            super("the turn was undone because ".concat(reason), null, false, true);
             this.reason = reason;
+        }
+
+        /** Takes the place at which an error struck. */
+        TurnAborted(String reason, Throwable error) {
+            this(reason);
+            setStackTrace(error.getStackTrace());
         }
     }
 
     /** The watchdog's finding. It can arrive after its turn has ended. */
     private record Verdict(long turn, String reason) {}
 
+    private final Thread thread = Thread.currentThread();
+
     /** Counts starts and ends, so it is odd while a turn runs. Writing it publishes the two fields below. */
     private volatile long turn;
 
     private long allocatedBeforeBytes;
-    private Duration processorTime = MAX_PROCESSOR_TIME;
+    private Budget budget = Budget.CLASS_PATH;
     private volatile @Nullable Verdict verdict;
     private volatile boolean wasForced;
 
@@ -82,12 +82,15 @@ public final class Meter {
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only its own thread writes it.
-    void start(Duration maxProcessorTime) {
+    void start(Budget allowed) {
+        if (turn == 0) {
+            Watchdog.watch(new Watch(thread, this));
+        }
         stepsAtCheck = STEPS_BETWEEN_CHECKS;
         untilCheck = STEPS_BETWEEN_CHECKS;
         depth = 0;
         aborted = null;
-        processorTime = isHurried ? HURRIED_PROCESSOR_TIME : maxProcessorTime;
+        budget = isHurried ? allowed.withTime(HURRIED_PROCESSOR_TIME) : allowed;
         allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes();
         turn = (turn + 1) | 1;
         Watchdog.wake();
@@ -103,8 +106,10 @@ public final class Meter {
         }
     }
 
-    void hurry(boolean isToHurry) {
+    /** Comes before and after a delivery, which may start no budget at all. */
+    void reset(boolean isToHurry) {
         isHurried = isToHurry;
+        aborted = null;
     }
 
     boolean isAborted() {
@@ -121,16 +126,21 @@ public final class Meter {
 
     /** On the watchdog's thread: tells a turn if it has passed a limit, and returns which. */
     @Nullable
-    String judge(long judged, long processorNanos, long threadAllocatedBytes) {
+    String judge(long judged, long usedNanos, long threadAllocatedBytes) {
         Verdict known = verdict;
         if (known != null && known.turn == judged) {
             return known.reason;
         }
         String reason = null;
-        if (threadAllocatedBytes - allocatedBeforeBytes > MAX_ALLOCATED_BYTES) {
+        long bytes = threadAllocatedBytes - allocatedBeforeBytes;
+        if (bytes > MAX_ALLOCATED_BYTES && !budget.isTrusted()) {
             reason = TOO_MUCH_MEMORY;
-        } else if (processorNanos > processorTime.toNanos()) {
-            reason = "it ran for more than " + processorTime.toMillis() + " ms of processor time";
+        } else if (bytes > 2 * MAX_ALLOCATED_BYTES && HeapGuard.looksFull(0)) {
+            // It is inside one call, or it would have looked at the heap itself by now.
+            reason = FULL_HEAP;
+        } else if (usedNanos > budget.time().toNanos()) {
+            reason = "it ran for more than " + budget.time().toMillis()
+                    + (budget.isTrusted() ? " ms" : " ms of processor time");
         }
         if (reason != null) {
             verdict = new Verdict(judged, reason);
@@ -146,10 +156,16 @@ public final class Meter {
     /** Starts a method, and returns its depth. */
     public int enter() {
         step();
-        if (++depth > MAX_DEPTH) {
-            throw abort("its calls were nested more than " + MAX_DEPTH + " deep");
+        if (++depth > budget.depth()) {
+            throw abort("its calls were nested more than " + budget.depth() + " deep");
         }
         return depth;
+    }
+
+    /** Starts a method that calls the JDK or the runtime. An overflow in there could break a class or a cache for good. */
+    public int enterWithHeadroom() {
+        Headroom.require();
+        return enter();
     }
 
     public void leave(int methodDepth) {
@@ -222,12 +238,16 @@ public final class Meter {
 
     /** These errors can strike in the middle of the runtime's own work, so the turn must not go on after one. */
     void noteThrown(Throwable error) {
-        if (error instanceof TurnAborted thrown) {
+        if (!isInTurn()) {
+            return;
+        } else if (error instanceof TurnAborted thrown) {
             stop(thrown);
         } else if (error instanceof StackOverflowError) {
-            stop(new TurnAborted("it overflowed the stack"));
+            stop(new TurnAborted(OVERFLOW, error));
         } else if (error instanceof OutOfMemoryError) {
-            stop(new TurnAborted("it asked for more memory than there is"));
+            stop(new TurnAborted("it asked for more memory than there is", error));
+        } else if (error instanceof NoClassDefFoundError missing) {
+            BrokenClasses.endNodeIfCausedByOne(missing);
         }
     }
 
@@ -248,9 +268,22 @@ public final class Meter {
         }
     }
 
+    boolean isTrusted() {
+        return budget.isTrusted();
+    }
+
     TurnAborted abort(String reason) {
+        if (!isInTurn()) {
+            return new TurnAborted(reason);
+        }
         stop(aborted == null ? new TurnAborted(reason) : aborted);
         return Objects.requireNonNull(aborted);
+    }
+
+    /** Class-path code can also run on threads that it has started, and can take a turn's streams to them. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isInTurn() {
+        return turn != 0 && Thread.currentThread() == thread;
     }
 
     /** Brings the next check nearer, and charges one step. */
@@ -274,20 +307,32 @@ public final class Meter {
         long steps = stepsAtCheck - untilCheck;
         stepsAtCheck = steps + STEPS_BETWEEN_CHECKS;
         untilCheck = STEPS_BETWEEN_CHECKS;
-        if (steps > MAX_STEPS) {
-            throw abort("it ran for more than " + MAX_STEPS + " calls and loop iterations");
+        if (steps > budget.steps()) {
+            throw abort("it ran for more than " + budget.steps() + " calls and loop iterations");
         }
         checkBytes(0);
     }
 
     private void reserveNumber(long bits) {
-        if (bits > MAX_NUMBER_BITS) {
+        if (bits > MAX_NUMBER_BITS && budget.isTrusted()) {
+            // A digit takes nearly half a byte, and an operation makes copies.
+            reserve((double) bits, Byte.BYTES);
+        } else if (bits > MAX_NUMBER_BITS) {
             throw abort("it asked for a number of more than " + MAX_NUMBER_BITS + " bits or digits");
         }
     }
 
     private void checkBytes(double more) {
-        checkTotal(allocatedBytes() + more);
+        double bytes = allocatedBytes() + more;
+        if (!budget.isTrusted()) {
+            checkTotal(bytes);
+        } else if (bytes > MAX_ALLOCATED_BYTES && isInTurn()) {
+            if (HeapGuard.isFull(more)) {
+                throw abort(FULL_HEAP);
+            }
+            // The heap is looked at again after a quarter as much.
+            allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes() - MAX_ALLOCATED_BYTES / 4 * 3;
+        }
     }
 
     private void stop(TurnAborted error) {

@@ -34,25 +34,27 @@ final class Metering implements CodeTransform {
     private static final ClassDesc CONCATENATIONS = ClassDesc.of("java.lang.invoke.StringConcatFactory");
 
     private final CodeAttribute code;
+    private final boolean isTrusted;
     private final boolean isToString;
     private final Set<Label> passed = new HashSet<>();
     private final Set<Label> handlers = new HashSet<>();
     private int meterSlot;
     private int depthSlot;
 
-    private Metering(CodeAttribute code, MethodModel method) {
+    private Metering(CodeAttribute code, MethodModel method, boolean isTrusted) {
         this.code = code;
+        this.isTrusted = isTrusted;
         this.isToString = method.methodName().equalsString("toString")
                 && method.methodTypeSymbol().returnType().equals(CD_String);
     }
 
-    static byte[] rewrite(ClassModel model, ClassHierarchyResolver hierarchy) {
+    static byte[] rewrite(ClassModel model, ClassHierarchyResolver hierarchy, Budget budget) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
         return files.transformClass(MethodReferences.expand(model, files), (builder, element) -> {
             if (element instanceof MethodModel method
                     && method.code().orElse(null) instanceof CodeAttribute code
                     && !isTrivial(method, code)) {
-                Metering metering = new Metering(code, method);
+                Metering metering = new Metering(code, method, budget.isTrusted());
                 builder.transformMethod(method, MethodTransform.transformingCode(metering));
             } else {
                 builder.with(element);
@@ -77,11 +79,26 @@ final class Metering implements CodeTransform {
                         NewMultiArrayInstruction _ -> true;
                 default -> Jumps.targets(element).anyMatch(passed::contains);
             };
-            if (isMetered) {
+            if (isMetered || leavesProgram(element)) {
                 return false;
             }
         }
         return !method.methodName().equalsString("toString");
+    }
+
+    /** Whether it can run code that is not the program's, apart from arithmetic. An interface can be a reference's. */
+    private static boolean leavesProgram(CodeElement element) {
+        return switch (element) {
+            case InvokeInstruction call ->
+                switch (Charge.of(call)) {
+                    case NONE -> call.typeSymbol().returnType().equals(CD_String);
+                    case OWN -> call.isInterface();
+                    default -> true;
+                };
+            case FieldInstruction field -> AllowList.isReserved(field.owner().asInternalName());
+            case InvokeDynamicInstruction _ -> true;
+            default -> false;
+        };
     }
 
     @Override
@@ -92,13 +109,18 @@ final class Metering implements CodeTransform {
         out.invokestatic(METER, "current", MethodTypeDesc.of(METER))
                 .dup()
                 .astore(meterSlot)
-                .invokevirtual(METER, "enter", MethodTypeDesc.of(CD_int))
+                .invokevirtual(
+                        METER,
+                        code.elementStream().anyMatch(Metering::leavesProgram) ? "enterWithHeadroom" : "enter",
+                        MethodTypeDesc.of(CD_int))
                 .istore(depthSlot);
     }
 
     @Override
     public void accept(CodeBuilder out, CodeElement element) {
         switch (element) {
+            // Trusted code can hold locks, which its finally blocks must release.
+            case ExceptionCatch handler when isTrusted && handler.catchType().isEmpty() -> out.with(handler);
             case ExceptionCatch handler -> guard(handler, out);
             case LabelTarget target -> {
                 passed.add(target.label());

@@ -40,7 +40,7 @@ final class ProgramLoader extends ClassLoader {
                 .orElse(ClassHierarchyResolver.ofClassLoading(Durable.class.getClassLoader()));
         models.forEach((name, model) -> {
             try {
-                metered.put(name.replace('/', '.'), Metering.rewrite(model, hierarchy));
+                metered.put(name.replace('/', '.'), Metering.rewrite(model, hierarchy, Budget.DEPLOYED));
             } catch (IllegalArgumentException error) {
                 String problem =
                         String.valueOf(error.getMessage()).lines().findFirst().orElse("");
@@ -59,6 +59,7 @@ final class ProgramLoader extends ClassLoader {
 
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        Headroom.require();
         if (name.startsWith("dev.vatline.api.") || METERING_CLASSES.contains(name)) {
             return Class.forName(name, false, Meter.class.getClassLoader());
         }

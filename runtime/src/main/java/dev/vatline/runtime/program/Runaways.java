@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
@@ -29,7 +30,7 @@ public final class Runaways {
     /** For one opening of a kernel. */
     public Programs around(Programs programs) {
         Object opening = new Object();
-        return delivery -> delivery.program().isEmpty() ? programs.run(delivery) : run(programs, delivery, opening);
+        return delivery -> Names.isHost(delivery.object()) ? programs.run(delivery) : run(programs, delivery, opening);
     }
 
     private Turn run(Programs programs, Delivery delivery, Object opening) {
@@ -39,15 +40,15 @@ public final class Runaways {
             earlier = null;
         }
         Meter meter = Meter.current();
-        meter.hurry(earlier != null && !earlier.opening.equals(opening) && earlier.messageHash == hashOf(delivery));
+        meter.reset(earlier != null && !earlier.opening.equals(opening) && earlier.messageHash == hashOf(delivery));
         try {
             return programs.run(delivery);
         } finally {
-            meter.hurry(false);
             if (meter.isAborted()) {
                 byObject.values().removeIf(known -> known.isForgotten() || byObject.size() >= MAX_REMEMBERED);
                 byObject.put(delivery.object(), new Runaway(hashOf(delivery), opening, System.nanoTime()));
             }
+            meter.reset(false);
         }
     }
 

@@ -35,23 +35,44 @@ final class SafePlaces {
      * a stack that was too deep to be read in full, which only a program's data can cause.
      */
     static @Nullable List<StackTraceElement> callerIn(StackTraceElement[] stack) {
-        for (StackTraceElement frame : stack) {
-            // A class whose initializer fails is broken for good.
-            if (frame.getMethodName().equals("<clinit>") && !ProgramLoader.owns(frame)) {
-                return null;
-            }
+        if (isInitializing(stack)) {
+            return null;
         }
         int depth = 0;
         while (depth < stack.length && isPlain(stack[depth].getClassName())) {
             depth++;
         }
         boolean isSafe = depth == stack.length
-                || ProgramLoader.owns(stack[depth])
+                || isProgram(stack[depth])
                 || (depth > 0 && CALLER_PACKAGES.contains(packageOf(stack[depth].getClassName())));
         return isSafe ? List.of(stack).subList(depth, stack.length) : null;
     }
 
-    static boolean isPlain(String type) {
+    /** The same for a thread that waits, which the JDK's locks, queues and futures all expect to be cut short. */
+    static @Nullable List<StackTraceElement> waiterIn(StackTraceElement[] stack) {
+        int depth = 0;
+        while (depth < stack.length && stack[depth].getModuleName() != null) {
+            depth++;
+        }
+        boolean isSafe = depth < stack.length && isProgram(stack[depth]) && !isInitializing(stack);
+        return isSafe ? List.of(stack).subList(depth, stack.length) : null;
+    }
+
+    static boolean isProgram(StackTraceElement frame) {
+        return ProgramLoader.owns(frame) || ClassPathLoader.owns(frame);
+    }
+
+    /** A class whose initializer fails is broken for good. A program's own are then discarded. */
+    private static boolean isInitializing(StackTraceElement[] stack) {
+        for (StackTraceElement frame : stack) {
+            if (frame.getMethodName().equals("<clinit>") && !isProgram(frame)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isPlain(String type) {
         int nested = type.indexOf('$');
         String outer = nested < 0 ? type : type.substring(0, nested);
         return PLAIN_CLASSES.contains(outer)

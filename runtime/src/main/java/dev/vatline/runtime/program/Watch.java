@@ -10,9 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What the {@link Watchdog} knows of one thread. It tells a turn that has passed a limit, and the turn's own code
  * usually obeys within microseconds. Only one that stays inside a single call is stopped by force.
  */
-final class Watch implements Watchdog.Subject {
-    private static final long LOOK_NANOS = 5_000_000;
-
+final class Watch {
     /** A call that lasts this long is working on the program's data, and is no bookkeeping of the runtime's. */
     private static final long STUCK_NANOS = 1_000_000;
 
@@ -28,6 +26,8 @@ final class Watch implements Watchdog.Subject {
     private long startedNanos;
     private long lookedNanos;
     private long excusedNanos;
+    private long waitedNanos;
+    private long lookedAtNanos;
     private @Nullable List<StackTraceElement> caller;
     private long callerSeenNanos;
 
@@ -36,18 +36,11 @@ final class Watch implements Watchdog.Subject {
         this.meter = meter;
     }
 
-    @Override
-    public long lookNanos() {
-        return LOOK_NANOS;
-    }
-
-    @Override
-    public boolean isOver() {
+    boolean isOver() {
         return !thread.isAlive();
     }
 
-    @Override
-    public Finding look(boolean canStop) {
+    Finding look(boolean canStop) {
         long now = meter.turn();
         if (now != turn) {
             turn = now;
@@ -57,7 +50,7 @@ final class Watch implements Watchdog.Subject {
         } else if (!Meter.isRunning(now)) {
             return Finding.IDLE;
         }
-        long nanos = Meter.THREADS.getThreadCpuTime(thread.threadId());
+        long nanos = usedNanos();
         if (startedNanos == NOT_READ) {
             startedNanos = nanos;
             excusedNanos = 0;
@@ -76,6 +69,25 @@ final class Watch implements Watchdog.Subject {
         return Finding.OVERDUE;
     }
 
+    /** Processor time, and time for which class-path code has been seen to sleep or wait. */
+    private long usedNanos() {
+        long wallNanos = System.nanoTime();
+        if (startedNanos != NOT_READ && isWaiting()) {
+            waitedNanos += wallNanos - lookedAtNanos;
+        }
+        lookedAtNanos = wallNanos;
+        return Meter.THREADS.getThreadCpuTime(thread.threadId()) + waitedNanos;
+    }
+
+    private boolean isWaiting() {
+        Thread.State state = thread.getState();
+        return meter.isTrusted() && (state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING);
+    }
+
+    private @Nullable List<StackTraceElement> safeCallerIn(StackTraceElement[] stack) {
+        return isWaiting() ? SafePlaces.waiterIn(stack) : SafePlaces.callerIn(stack);
+    }
+
     /** The JVM loads and links code, and reads locales, in whichever turn first needs them. That turn is not to blame. */
     private static boolean isWarmingUp(StackTraceElement[] stack) {
         return Stream.of(stack)
@@ -87,7 +99,7 @@ final class Watch implements Watchdog.Subject {
 
     private void stopIfStuck(String excess, long nanos) {
         StackTraceElement[] stack = thread.getStackTrace();
-        List<StackTraceElement> seen = SafePlaces.callerIn(stack);
+        List<StackTraceElement> seen = safeCallerIn(stack);
         if (seen == null || !seen.equals(caller)) {
             caller = seen;
             callerSeenNanos = nanos;
@@ -102,7 +114,7 @@ final class Watch implements Watchdog.Subject {
     }
 
     private boolean isStillIn(List<StackTraceElement> call) {
-        boolean isThere = meter.turn() == turn && call.equals(SafePlaces.callerIn(thread.getStackTrace()));
+        boolean isThere = meter.turn() == turn && call.equals(safeCallerIn(thread.getStackTrace()));
         if (isThere) {
             meter.noteForced();
         }

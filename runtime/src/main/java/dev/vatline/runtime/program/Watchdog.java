@@ -6,7 +6,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The thread that looks at every running turn, since the JDK's code calls no {@link Meter}. It sleeps if none runs. */
 final class Watchdog {
-    private static final long LONGEST_LOOK_NANOS = 50_000_000;
+    private static final long LOOK_NANOS = 5_000_000;
     private static final long URGENT_LOOK_NANOS = 500_000;
     private static final int QUIET_LOOKS_BEFORE_SLEEP = 20;
 
@@ -18,17 +18,7 @@ final class Watchdog {
         OVERDUE
     }
 
-    /** One thread's turns of one kind. */
-    interface Subject {
-        /** The usual time between two looks. */
-        long lookNanos();
-
-        boolean isOver();
-
-        Finding look(boolean canStop);
-    }
-
-    private static final Queue<Subject> SUBJECTS = new ConcurrentLinkedQueue<>();
+    private static final Queue<Watch> WATCHES = new ConcurrentLinkedQueue<>();
     private static final Thread THREAD =
             Thread.ofPlatform().name("vatline-watchdog").daemon().start(Watchdog::run);
 
@@ -36,9 +26,9 @@ final class Watchdog {
 
     private Watchdog() {}
 
-    /** Watches a subject until it is over. */
-    static void watch(Subject subject) {
-        SUBJECTS.add(subject);
+    /** Watches a thread until it ends. */
+    static void watch(Watch watch) {
+        WATCHES.add(watch);
         LockSupport.unpark(THREAD);
     }
 
@@ -55,12 +45,10 @@ final class Watchdog {
         while (true) {
             // Set before the look, so that a turn is either seen by it or sees this.
             isAsleep = quietLooks >= QUIET_LOOKS_BEFORE_SLEEP;
-            SUBJECTS.removeIf(Subject::isOver);
+            WATCHES.removeIf(Watch::isOver);
             Finding worst = Finding.IDLE;
-            long lookNanos = LONGEST_LOOK_NANOS;
-            for (Subject subject : SUBJECTS) {
-                lookNanos = Math.min(lookNanos, subject.lookNanos());
-                Finding found = subject.look(canStop);
+            for (Watch watch : WATCHES) {
+                Finding found = watch.look(canStop);
                 worst = found.compareTo(worst) > 0 ? found : worst;
             }
             quietLooks = worst == Finding.IDLE ? quietLooks + 1 : 0;
@@ -69,7 +57,7 @@ final class Watchdog {
                 quietLooks = 0;
             }
             isAsleep = false;
-            LockSupport.parkNanos(worst == Finding.OVERDUE ? URGENT_LOOK_NANOS : lookNanos);
+            LockSupport.parkNanos(worst == Finding.OVERDUE ? URGENT_LOOK_NANOS : LOOK_NANOS);
         }
     }
 
@@ -78,6 +66,7 @@ final class Watchdog {
             Stopper.acquire();
             // Loading these classes at the first need would give a turn time to fill the heap.
             var _ = SafePlaces.callerIn(new Meter.TurnAborted("").getStackTrace());
+            var _ = HeapGuard.looksFull(0);
             return true;
         } catch (InterruptedException | IllegalStateException error) {
             System.getLogger(Watchdog.class.getName())

@@ -17,7 +17,7 @@ public final class ShopJars {
     private ShopJars() {}
 
     /** One version's package, and the interface that both have. */
-    private static byte[] jar(String version) {
+    static byte[] jar(String version) {
         String home = Till.class.getPackageName().replace('.', '/');
         Path classes = Path.of("target/test-classes");
         ByteArrayOutputStream jar = new ByteArrayOutputStream();

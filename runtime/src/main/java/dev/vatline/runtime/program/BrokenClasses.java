@@ -1,0 +1,37 @@
+package dev.vatline.runtime.program;
+
+/**
+ * A class whose initializer ran out of stack or heap stays broken until the process ends. {@link Headroom} prevents that
+ * under a program's own calls, but not where the JDK only calls itself, as when it hashes nested lists. If the class is the JDK's or the
+ * node's, this node would fail turns that any other would run. So it must end, and leave them to another.
+ */
+final class BrokenClasses {
+    private static final String PREFIX = "Could not initialize class ";
+
+    private BrokenClasses() {}
+
+    static void endNodeIfCausedByOne(NoClassDefFoundError error) {
+        String message = error.getMessage();
+        if (message != null && message.startsWith(PREFIX) && isBroken(message.substring(PREFIX.length()))) {
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, error);
+        }
+    }
+
+    /** A class that fails for any other reason would fail on every node. */
+    private static boolean isBroken(String name) {
+        try {
+            Class<?> type = Class.forName(name, false, BrokenClasses.class.getClassLoader());
+            if (type.getModule().isNamed() || ClassPathLoader.isShared(name)) {
+                Class.forName(name, true, type.getClassLoader());
+            }
+            return false;
+        } catch (NoClassDefFoundError error) {
+            // The JVM needs stack and heap to record the cause.
+            return error.getCause() == null
+                    || String.valueOf(error.getCause()).matches("(?s).*(StackOverflow|OutOfMemory)Error.*");
+        } catch (ClassNotFoundException | ExceptionInInitializerError _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,137 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A turn's only way into the kernel. A read changes caches and indexes that every vat shares, so none may be left half
+ * done. One starts only with stack to spare. If it throws all the same, that is the kernel's failure and not the turn's:
+ * whatever the program makes of it, the kernel gets it back and is opened again from its last commit.
+ */
+public final class GuardedDelivery implements Delivery {
+    private final Delivery kernel;
+    private @Nullable Throwable failure;
+
+    private GuardedDelivery(Delivery kernel) {
+        this.kernel = kernel;
+    }
+
+    public static Programs around(Programs programs) {
+        // Its class must not be initialized by a turn that has used up the stack.
+        Headroom.require();
+        return delivery -> new GuardedDelivery(delivery).run(programs);
+    }
+
+    private Turn run(Programs programs) {
+        try {
+            return programs.run(this);
+        } finally {
+            throwIfFailed();
+        }
+    }
+
+    @Override
+    public @Nullable Value state() {
+        // This is read before any of the program's code runs.
+        return read(kernel::state);
+    }
+
+    @Override
+    public @Nullable Value row(byte[] key) {
+        requireHeadroom();
+        return read(() -> kernel.row(key));
+    }
+
+    @Override
+    public @Nullable Value hostRow(byte[] key) {
+        requireHeadroom();
+        return read(() -> kernel.hostRow(key));
+    }
+
+    @Override
+    public List<SavedRow> rows(byte[] from, byte[] to, int limit, boolean descending) {
+        requireHeadroom();
+        return read(() -> kernel.rows(from, to, limit, descending));
+    }
+
+    @Override
+    public @Nullable Outcome outcome(long promise) {
+        requireHeadroom();
+        return read(() -> kernel.outcome(promise));
+    }
+
+    /** It only advances a counter, and a name that is skipped does no harm. */
+    @Override
+    public long fresh(Names.Kind kind) {
+        return kernel.fresh(kind);
+    }
+
+    @Override
+    public String vatName() {
+        return kernel.vatName();
+    }
+
+    @Override
+    public String program() {
+        return kernel.program();
+    }
+
+    @Override
+    public long object() {
+        return kernel.object();
+    }
+
+    @Override
+    public Value message() {
+        return kernel.message();
+    }
+
+    @Override
+    public boolean isContinuation() {
+        return kernel.isContinuation();
+    }
+
+    @Override
+    public byte @Nullable [] grant() {
+        return kernel.grant();
+    }
+
+    @Override
+    public long timeMillis() {
+        return kernel.timeMillis();
+    }
+
+    /** Unmetered code would catch a plain overflow, and a test would then pass where a node undoes the turn. */
+    private static void requireHeadroom() {
+        try {
+            Headroom.require();
+        } catch (StackOverflowError _) {
+            throw new Meter.TurnAborted(Meter.OVERFLOW);
+        }
+    }
+
+    private <T extends @Nullable Object> T read(Supplier<T> reading) {
+        throwIfFailed();
+        try {
+            return reading.get();
+        } catch (RuntimeException | Error error) {
+            failure = error;
+            throw error;
+        }
+    }
+
+    private void throwIfFailed() {
+        if (failure instanceof Error error) {
+            throw error;
+        } else if (failure instanceof RuntimeException error) {
+            throw error;
+        }
+    }
+}

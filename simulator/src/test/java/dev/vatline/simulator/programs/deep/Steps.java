@@ -1,0 +1,5 @@
+package dev.vatline.simulator.programs.deep;
+
+interface Steps {
+    void wake();
+}
