@@ -1,6 +1,7 @@
 package dev.vatline.node.admin;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
@@ -13,13 +14,27 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Puts operators' requests to a cluster, trying its addresses in turn. It keeps no connection between requests. */
+/**
+ * Puts operators' requests to a cluster, trying its addresses in turn. It keeps no connection between requests.
+ *
+ * <p>Every request waits out a change of leader. One for a single group is repeated until a leader answers it, and one for
+ * the whole cluster until no leader is missing from the answer.
+ */
 public final class AdminClient {
+    /** A group that has had no leader for this long is in trouble, and the operator should hear of it. */
+    public static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
+
     private static final Duration USUAL_PATIENCE = Duration.ofSeconds(20);
     private static final long PAUSE_NANOS = 100_000_000;
 
+    /** A request for the whole cluster is put to every node. */
+    private static final long CLUSTER_PAUSE_NANOS = 500_000_000;
+
     /** A node that is working on a request still answers pings. */
     private static final long PING_NANOS = 1_500_000_000;
+
+    private record Pending(
+            AdminRequest request, long askedMillis, Duration patience, CompletableFuture<AdminReply> result) {}
 
     private final Loop loop;
     private final Dialer dialer;
@@ -53,11 +68,12 @@ public final class AdminClient {
     /**
      * Any thread may call this. It completes on the loop, and never exceptionally.
      *
-     * @param patience how long to go on starting new attempts before the reply is {@link AdminReply.Unavailable}
+     * @param patience how long to go on starting new attempts before the reply is {@link AdminReply.Unavailable}.
+     *     A reply that lacks a leader is accepted after this or {@link #ELECTION_PATIENCE}, whichever is shorter.
      */
     public CompletableFuture<AdminReply> ask(AdminRequest request, Duration patience) {
         CompletableFuture<AdminReply> result = new CompletableFuture<>();
-        loop.execute(() -> attempt(request, loop.steadyMillis() + patience.toMillis(), result));
+        loop.execute(() -> attempt(new Pending(request, loop.steadyMillis(), patience, result)));
         return result;
     }
 
@@ -89,8 +105,19 @@ public final class AdminClient {
         return new AdminLine(loop, dialer, address, token);
     }
 
-    private void attempt(AdminRequest request, long deadlineMillis, CompletableFuture<AdminReply> result) {
-        Attempt attempt = new Attempt(request, deadlineMillis, result);
+    private static boolean lacksLeader(AdminReply reply) {
+        return switch (reply) {
+            case AdminReply.Reports reports -> {
+                Health health = new Health(reports);
+                yield !health.isServing() || health.lead(Charter.KEEPERS) == null;
+            }
+            case AdminReply.Failures failures -> failures.kernels().size() < failures.kernelCount();
+            default -> false;
+        };
+    }
+
+    private void attempt(Pending question) {
+        Attempt attempt = new Attempt(question);
         Connection connection = dialer.dial(attempt.address, loop, attempt);
         connection.send(new ToNode.Hello(ToNode.VERSION, "", token, Long.MAX_VALUE).encode());
         loop.schedule(PING_NANOS, () -> attempt.ping(connection));
@@ -101,17 +128,13 @@ public final class AdminClient {
 
         private final int index = next;
         private final Address address = addresses.get(index);
-        private final AdminRequest request;
-        private final long deadlineMillis;
-        private final CompletableFuture<AdminReply> result;
+        private final Pending question;
         private boolean isWelcomed;
         private boolean isOver;
         private int missedPings;
 
-        Attempt(AdminRequest request, long deadlineMillis, CompletableFuture<AdminReply> result) {
-            this.request = request;
-            this.deadlineMillis = deadlineMillis;
-            this.result = result;
+        Attempt(Pending question) {
+            this.question = question;
         }
 
         @Override
@@ -121,7 +144,7 @@ public final class AdminClient {
                 switch (FromNode.decode(packet)) {
                     case FromNode.Welcome _ -> {
                         isWelcomed = true;
-                        connection.send(new ToNode.Administer(1, request.encode()).encode());
+                        connection.send(new ToNode.Administer(1, question.request.encode()).encode());
                     }
                     case FromNode.Administered answer -> end(connection, AdminReply.decode(answer.reply()));
                     case FromNode.Refused refused ->
@@ -168,10 +191,14 @@ public final class AdminClient {
                 // Counted from this attempt, or many that fail together could bring the turn back to the same node.
                 next = (index + 1) % addresses.size();
             }
-            if (isUnavailable && loop.steadyMillis() < deadlineMillis) {
-                loop.schedule(PAUSE_NANOS, () -> attempt(request, deadlineMillis, result));
+            long waitedMillis = loop.steadyMillis() - question.askedMillis;
+            boolean hasTime = waitedMillis < question.patience.toMillis();
+            if (hasTime && isUnavailable) {
+                loop.schedule(PAUSE_NANOS, () -> attempt(question));
+            } else if (hasTime && waitedMillis < ELECTION_PATIENCE.toMillis() && lacksLeader(reply)) {
+                loop.schedule(CLUSTER_PAUSE_NANOS, () -> attempt(question));
             } else {
-                result.complete(reply);
+                question.result.complete(reply);
             }
         }
     }

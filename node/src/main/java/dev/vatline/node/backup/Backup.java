@@ -4,24 +4,23 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRequest.Copy.Step;
-import dev.vatline.node.admin.NodeReport;
-import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.platform.wire.ClusterMap;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes one consistent cut of a running cluster, as {@link Capture} explains, and writes it to a folder. It blocks. */
 public final class Backup {
     private static final int KERNELS_AT_ONCE = 8;
+    private static final int MOST_ATTEMPTS = 5;
 
     /** Waits for a reply: by blocking, or by running a simulation. */
     public interface Waiter {
@@ -49,7 +48,7 @@ public final class Backup {
     }
 
     /**
-     * Returns once the backup is complete and synced.
+     * Returns once the backup is complete and synced. A cut does not outlive a leader, so if one changes it starts again.
      *
      * @param random a number that no other backup has had
      * @param now the backup will hold all that had committed by this time
@@ -57,22 +56,54 @@ public final class Backup {
      */
     public static Manifest take(
             AdminClient admin, Waiter waiter, Path path, long random, Instant now, Progress progress) {
-        Backup backup = new Backup(admin, waiter, random == Capture.NONE ? 1 : random, BackupFolder.create(path));
+        BackupFolder folder = BackupFolder.create(path);
+        SplittableRandom ids = new SplittableRandom(random);
         try {
-            Charter charter = backup.cut();
-            Manifest manifest = new Manifest(backup.id, now, charter, backup.copy(progress));
-            backup.folder.complete(manifest);
-            return manifest;
+            AdminReply.Reports reports = status(admin, waiter);
+            for (int attempt = 1; ; attempt++) {
+                long id = ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE);
+                try {
+                    return new Backup(admin, waiter, id, folder).take(reports, now, progress);
+                } catch (BackupException e) {
+                    folder.discard();
+                    AdminReply.Reports earlier = reports;
+                    reports = status(admin, waiter);
+                    if (attempt == MOST_ATTEMPTS || terms(reports).equals(terms(earlier))) {
+                        throw e;
+                    }
+                }
+            }
         } catch (BackupException e) {
-            backup.folder.discard();
             throw new BackupException("no backup was made: " + e.getMessage());
+        }
+    }
+
+    private static AdminReply.Reports status(AdminClient admin, Waiter waiter) {
+        return askCluster(admin, waiter, new AdminRequest.Status(), AdminReply.Reports.class);
+    }
+
+    /** The term of each kernel's leader, or zero. */
+    private static List<Integer> terms(AdminReply.Reports reports) {
+        Health health = new Health(reports);
+        return reports.map().kernels().stream()
+                .map(seat -> health.lead(seat.kernel()))
+                .map(lead -> lead == null ? 0 : lead.report().term())
+                .toList();
+    }
+
+    private Manifest take(AdminReply.Reports reports, Instant now, Progress progress) {
+        try {
+            findLeaders(reports);
+            Charter charter = cut();
+            Manifest manifest = new Manifest(id, now, charter, copy(progress));
+            folder.complete(manifest);
+            return manifest;
         } finally {
-            backup.sources.stream().map(Source::end).toList().forEach(waiter::await);
+            sources.stream().map(Source::end).toList().forEach(waiter::await);
         }
     }
 
     private Charter cut() {
-        findLeaders();
         for (Step step : List.of(Step.PREPARE, Step.CUT, Step.CONFIRM)) {
             List<CompletableFuture<AdminReply>> replies =
                     sources.stream().map(source -> source.ask(step)).toList();
@@ -80,7 +111,7 @@ public final class Backup {
                 source.expect(waiter.await(replies.get(source.kernel)), AdminReply.Done.class);
             }
         }
-        Charter charter = askCluster(new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
+        Charter charter = askCluster(admin, waiter, new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
                 .charter();
         if (charter.map().kernels().size() != sources.size()) {
             throw new BackupException("the cluster has just gained kernels");
@@ -88,25 +119,14 @@ public final class Backup {
         return charter;
     }
 
-    private void findLeaders() {
-        AdminReply.Reports reports = askCluster(new AdminRequest.Status(), AdminReply.Reports.class);
-        ClusterMap map = reports.map();
-        Map<Integer, Long> terms = new HashMap<>();
-        Map<Integer, Integer> leaders = new HashMap<>();
-        for (NodeReport node : reports.nodes()) {
-            for (ReplicaReport replica : node.replicas()) {
-                if (replica.isServing() && replica.term() > terms.getOrDefault(replica.group(), -1L)) {
-                    terms.put(replica.group(), (long) replica.term());
-                    leaders.put(replica.group(), node.node());
-                }
-            }
-        }
-        for (int kernel = 0; kernel < map.kernels().size(); kernel++) {
-            Integer leader = leaders.get(kernel);
-            if (leader == null) {
+    private void findLeaders(AdminReply.Reports reports) {
+        Health health = new Health(reports);
+        for (int kernel = 0; kernel < reports.map().kernels().size(); kernel++) {
+            Health.Lead lead = health.lead(kernel);
+            if (lead == null) {
                 throw new BackupException("kernel " + kernel + " has no leader; see `vatline status`");
             }
-            sources.add(new Source(admin, id, kernel, map.node(leader)));
+            sources.add(new Source(admin, id, kernel, reports.map().node(lead.node())));
         }
     }
 
@@ -136,7 +156,8 @@ public final class Backup {
         return List.copyOf(done.values());
     }
 
-    private <T extends AdminReply> T askCluster(AdminRequest request, Class<T> expected) {
+    private static <T extends AdminReply> T askCluster(
+            AdminClient admin, Waiter waiter, AdminRequest request, Class<T> expected) {
         return Source.expect("the cluster", waiter.await(admin.ask(request)), expected);
     }
 }

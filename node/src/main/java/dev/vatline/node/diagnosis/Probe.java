@@ -11,7 +11,6 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.wire.ClusterMap;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,7 +40,6 @@ public final class Probe {
     }
 
     private static final int AT_ONCE = 128;
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private record Asked(int kernel, Query query, CompletableFuture<AdminReply> reply) {}
 
@@ -138,7 +136,10 @@ public final class Probe {
                 asked.add(new Asked(
                         next.getKey(),
                         next.getValue(),
-                        route(next.getKey()).ask(new AdminRequest.Examine(next.getKey(), next.getValue()), PATIENCE)));
+                        route(next.getKey())
+                                .ask(
+                                        new AdminRequest.Examine(next.getKey(), next.getValue()),
+                                        AdminClient.ELECTION_PATIENCE)));
             }
             Asked oldest = asked.remove();
             Page page = page(oldest);

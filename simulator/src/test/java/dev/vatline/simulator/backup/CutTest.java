@@ -100,8 +100,7 @@ class CutTest {
     }
 
     @Test
-    void aLeaderThatDiesAtAnyStepFailsTheBackupOrLeavesItRight() {
-        int failures = 0;
+    void aLeaderThatDiesAtAnyStepLeavesTheBackupRight() {
         for (int step = 1; step <= 24; step++) {
             World world = plan(1).start();
             new Market(world);
@@ -114,16 +113,20 @@ class CutTest {
                 }
                 return world.await(reply);
             };
-            try {
-                Backup.take(world.operator("east"), waiter, path, step, world.now(), (_, _, _) -> {});
-                Market.audit(plan(1).restoring(Restore.open(path)).start());
-            } catch (BackupException e) {
-                assertThat(e).hasMessageContaining("kernel 4");
-                assertThat(path).isEmptyDirectory();
-                failures++;
-            }
+            Backup.take(world.operator("east"), waiter, path, step, world.now(), (_, _, _) -> {});
+            assertThat(victim.isUp()).isFalse();
+            Market.audit(plan(1).restoring(Restore.open(path)).start());
         }
-        assertThat(failures).isGreaterThan(12);
+    }
+
+    @Test
+    void aKernelThatFindsNoNewLeaderFailsTheBackupAndLeavesNoFiles() {
+        World world = World.plan().regions("east").replicas(1).start();
+        Backup.Progress killer = (_, _, _) -> world.node("east-2").crash();
+
+        assertThatThrownBy(() -> Backup.take(world.operator("east"), world::await, folder, 1, world.now(), killer))
+                .hasMessage("no backup was made: kernel 2 has no leader; see `vatline status`");
+        assertThat(folder).isEmptyDirectory();
     }
 
     /** Its successor does not stamp packets, and it does not know that it has one. */

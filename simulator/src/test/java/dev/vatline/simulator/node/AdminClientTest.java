@@ -5,23 +5,67 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.simulator.World;
+import java.time.Duration;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminClientTest {
+    private final World world = World.plan().regions("east").start();
+    private final AdminClient operator = world.operator("east");
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 6})
     void requestsThatFailTogetherAllMoveOnFromADeadNode(int requests) {
-        World world = World.plan().regions("east").start();
         world.node("east-0").crash();
-        AdminClient operator = world.operator("east");
 
         var replies = Stream.generate(() -> operator.ask(new AdminRequest.Status()))
                 .limit(requests)
                 .toList();
 
         assertThat(replies).allSatisfy(reply -> assertThat(world.await(reply)).isInstanceOf(AdminReply.Reports.class));
+    }
+
+    @Test
+    void theListOfFailuresWaitsOutAChangeOfLeader() {
+        world.leaderOf(1).losePower();
+
+        var reply = (AdminReply.Failures) world.await(operator.ask(new AdminRequest.ListFailures()));
+
+        assertThat(reply.kernels()).hasSize(3);
+    }
+
+    @Test
+    void statusAndDiagnosesWaitOutASlowChangeOfLeader() {
+        var probe = new dev.vatline.node.diagnosis.Probe(operator, world::await, (_, _) -> {});
+        loseTwoNodesFor(Duration.ofSeconds(7));
+        var reports = (AdminReply.Reports) world.await(operator.ask(new AdminRequest.Status()));
+        assertThat(new Health(reports).isServing()).isTrue();
+
+        loseTwoNodesFor(Duration.ofSeconds(7));
+        assertThat(Cycles.find(probe, 1).cycles()).isEmpty();
+        assertThat(probe.silentKernels()).isEmpty();
+    }
+
+    @Test
+    void kernelsThatStayWithoutALeaderAreReportedAfterTenSeconds() {
+        loseTwoNodesFor(Duration.ofMinutes(1));
+        world.run(Duration.ofSeconds(5));
+        long startNanos = world.nowNanos();
+
+        var reply = (AdminReply.Failures) world.await(operator.ask(new AdminRequest.ListFailures()));
+
+        assertThat(reply.kernels()).isEmpty();
+        assertThat(Duration.ofNanos(world.nowNanos() - startNanos).toSeconds()).isEqualTo(10);
+    }
+
+    private void loseTwoNodesFor(Duration time) {
+        world.node("east-1").crash();
+        world.node("east-2").crash();
+        world.after(time, world::heal);
     }
 }
