@@ -95,7 +95,7 @@ public sealed interface PeerMessage {
     /** For comparing clocks. */
     sealed interface OfClocks extends ForNode {}
 
-    /** @param askedMillis the asker's elapsed time, which the answer repeats */
+    /** The answer repeats the asker's elapsed time. */
     record AskTime(long askedMillis) implements OfClocks {}
 
     /** The sender's wall clock, and the time that a majority of clocks have given it. */
