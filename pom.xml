@@ -154,11 +154,6 @@
         <scope>import</scope>
       </dependency>
       <dependency>
-        <groupId>io.microraft</groupId>
-        <artifactId>microraft</artifactId>
-        <version>0.9</version>
-      </dependency>
-      <dependency>
         <groupId>org.rocksdb</groupId>
         <artifactId>rocksdbjni</artifactId>
         <version>11.8.1</version>

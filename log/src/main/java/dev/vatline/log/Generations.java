@@ -1,8 +1,8 @@
 package dev.vatline.log;
 
 import dev.vatline.log.feed.SnapshotReceiver;
-import dev.vatline.log.raft.Consensus;
 import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.Raft;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import java.util.function.BiConsumer;
@@ -11,14 +11,14 @@ import java.util.function.BiConsumer;
 final class Generations implements SnapshotReceiver.Destination {
     private final Recovery recovery;
     private final Log log;
-    private final Consensus consensus;
+    private final Raft raft;
     private final BiConsumer<Long, Mark> installer;
     private long last;
 
-    Generations(Recovery recovery, Consensus consensus, BiConsumer<Long, Mark> installer) {
+    Generations(Recovery recovery, Raft raft, BiConsumer<Long, Mark> installer) {
         this.recovery = recovery;
         this.log = recovery.files().log();
-        this.consensus = consensus;
+        this.raft = raft;
         this.installer = installer;
         this.last = recovery.generation();
     }
@@ -41,7 +41,7 @@ final class Generations implements SnapshotReceiver.Destination {
     /** A log that reaches the snapshot may have entries after it that were acknowledged, and must be kept. */
     @Override
     public boolean install(long generation, Mark mark) {
-        boolean isNeeded = mark.position().index() > consensus.commitIndex() && !log.holds(mark.position());
+        boolean isNeeded = mark.position().index() > raft.commitIndex() && !log.holds(mark.position());
         if (isNeeded) {
             installer.accept(generation, mark);
         }

@@ -5,8 +5,8 @@ import dev.vatline.base.Rows.Row;
 import dev.vatline.log.feed.Feed;
 import dev.vatline.log.file.LogWriter;
 import dev.vatline.log.file.Scope;
-import dev.vatline.log.raft.Consensus;
 import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Position;
 import dev.vatline.log.store.Batch;
 import dev.vatline.log.store.DamageException;
@@ -33,7 +33,7 @@ final class Leading implements Leadership, Rows {
     private record Part(Entry.Kind kind, byte[] payload) {}
 
     private final Scope scope;
-    private final Consensus consensus;
+    private final LeaderState leader;
     private final LogWriter writer;
     private final Store store;
     private final long backlogBytes;
@@ -46,9 +46,9 @@ final class Leading implements Leadership, Rows {
     private boolean isHeld;
     private boolean hasEnded;
 
-    Leading(Feed.Source source, Consensus consensus, Runnable onProposed) {
+    Leading(Feed.Source source, LeaderState leader, Runnable onProposed) {
         this.scope = source.scope();
-        this.consensus = consensus;
+        this.leader = leader;
         this.writer = source.writer();
         this.store = source.store();
         this.backlogBytes = (long) BACKLOG_PARTS * source.tuning().partBytes();
@@ -98,7 +98,7 @@ final class Leading implements Leadership, Rows {
     /** Whenever this is true because of earlier commits, a callback is still to come. */
     @Override
     public boolean isBacklogged() {
-        return waitingBytes >= backlogBytes || waiters.size() >= Consensus.PENDING_ENTRIES / 2 || store.isFull();
+        return waitingBytes >= backlogBytes || waiters.size() >= LeaderState.PENDING_ENTRIES / 2 || store.isFull();
     }
 
     @Override
@@ -159,9 +159,9 @@ final class Leading implements Leadership, Rows {
     void propose() {
         while (!isHeld
                 && !unproposed.isEmpty()
-                && writer.log().lastIndex() - writer.commitIndex() < Consensus.PENDING_ENTRIES) {
+                && writer.log().lastIndex() - writer.commitIndex() < LeaderState.PENDING_ENTRIES) {
             Part part = unproposed.remove();
-            consensus.propose(part.kind, part.payload);
+            leader.propose(part.kind, part.payload);
         }
     }
 
@@ -180,8 +180,7 @@ final class Leading implements Leadership, Rows {
 
     void freezeIfDue() {
         if (store.shouldFreeze() && batch.bytes() == 0 && lastIndex() > store.checkpointIndex()) {
-            store.freeze(
-                    new Position(lastIndex(), consensus.term()), writer.log().members());
+            store.freeze(new Position(lastIndex(), leader.term()), writer.log().members());
         }
     }
 

@@ -4,9 +4,8 @@ import dev.vatline.log.feed.Feed;
 import dev.vatline.log.feed.SnapshotReceiver;
 import dev.vatline.log.file.LogWriter;
 import dev.vatline.log.file.Scope;
-import dev.vatline.log.raft.Candidacy;
-import dev.vatline.log.raft.Consensus;
-import dev.vatline.log.raft.Following;
+import dev.vatline.log.raft.DivergedException;
+import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
@@ -16,19 +15,24 @@ import dev.vatline.log.raft.Message.Appended;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.raft.Message.Readiness;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Position;
+import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.RejoinCheck;
+import dev.vatline.log.rejoin.RejoinRules;
 import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.store.Applier;
+import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;
 import dev.vatline.log.store.Scrub;
 import dev.vatline.log.store.Store;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A replica that has passed the gate and takes part in its group. Every event ends in {@link #advance}. */
@@ -38,6 +42,9 @@ final class Member {
     private static final int CATCH_UP_FACTOR = 64;
 
     private static final long STRAGGLER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** An election takes far fewer ticks than this, if it can succeed at all. */
+    private static final int STUCK_TICKS = 20;
 
     private final Context context;
     private final Scope scope;
@@ -49,12 +56,16 @@ final class Member {
     private final Store store;
     private final Applier applier;
     private final Scrub scrub;
-    private final Consensus consensus;
-    private final Following following;
+    private final RejoinRules rules;
+    private final Raft raft;
     private final SnapshotReceiver snapshots;
-    private final Candidacy candidacy;
+    private final Supplier<Readiness> readiness = this::readiness;
     private @Nullable Term term;
 
+    /** The index after which the leader last said that some follower needs the log. */
+    private long neededAfter;
+
+    private long leaderlessTicks;
     private long earlierCommits;
     private int knownLeader = Replica.NOBODY;
     private int knownTerm;
@@ -73,7 +84,7 @@ final class Member {
 
         long generation = recovery.generation();
 
-        writer = new LogWriter(scope, recovery.files(), context.tuning(), context.random(), this::advance);
+        writer = new LogWriter(scope, recovery.files(), context.tuning(), context.random(), this::afterSync);
         log = writer.log();
         store = new Store(
                 scope,
@@ -85,21 +96,22 @@ final class Member {
                 this::advance);
         applier = new Applier(log, store);
         scrub = new Scrub(scope, store);
-        candidacy = new Candidacy(context.self(), scope, writer, floor, context.peers(), context.wishes());
-        consensus = new Consensus(context.identity(), scope, writer, context.random(), candidacy);
-        following = new Following(consensus, writer, store, floor, context.peers(), this::canLead);
-        snapshots = new SnapshotReceiver(scope, context.peers(), new Generations(recovery, consensus, installer));
+        rules = new RejoinRules(context.self(), writer, floor, context.wishes());
+        raft = new Raft(context.self(), writer, context.peers(), rules, context.random());
+        snapshots = new SnapshotReceiver(scope, context.peers(), new Generations(recovery, raft, installer));
     }
 
     void start() {
         // Before the first poll goes out, since that tells the other founders that this one has joined.
         noteIfRepaired();
-        consensus.start();
+        int preferred = context.wishes().preferredLeader();
+        raft.start(context.self()
+                == (preferred == Replica.NOBODY ? log.members().voters().getFirst() : preferred));
         advance();
     }
 
     int leader() {
-        return consensus.leader();
+        return raft.leader();
     }
 
     Pledge pledge() {
@@ -122,36 +134,37 @@ final class Member {
             return;
         }
         switch (message) {
-            case Append append -> following.receive(member, append);
-            case Appended appended when term != null -> term.receive(member, appended);
-            case Mismatch mismatch when term != null -> term.receive(member, mismatch);
+            case Append append -> follow(member, append);
+            case Appended appended -> raft.receive(member, appended);
+            case Mismatch mismatch -> raft.receive(member, mismatch);
             case SnapshotProgress progress when term != null -> term.receive(member, progress);
-            case SnapshotPart part when part.term() == consensus.term() -> snapshots.receive(member, part);
+            case SnapshotPart part when part.term() == raft.term() -> snapshots.receive(member, part);
 
-            case Election election -> consensus.receive(member, election);
+            case Election election -> raft.receive(member, election);
             case Ask ask -> {
                 Answer answer = answer(ask.nonce());
                 writer.afterSync(() -> context.peers().send(member, answer));
             }
             case Answer answer -> floor.receive(member, answer);
-            case Appended _, Mismatch _, SnapshotProgress _, SnapshotPart _ -> {}
+            case SnapshotProgress _, SnapshotPart _ -> {}
         }
         advance();
     }
 
     void tick() {
-        consensus.tick();
+        raft.tick();
         advance();
         if (scope.hasEnded()) {
             return;
         }
-        following.tick();
-        snapshots.tick(consensus.term());
+        leaderlessTicks = leader() == Replica.NOBODY ? leaderlessTicks + 1 : 0;
+        snapshots.tick(raft.term());
         store.tick();
         scrub.tick();
         floor.tick(isStranded(), this::newGate, context.wishes());
         if (term != null) {
             term.tick();
+            term.steer(raft.silenceTicks());
         }
         trim();
         writer.sealIfIdle(TimeUnit.SECONDS.toNanos(1));
@@ -163,16 +176,20 @@ final class Member {
         int suspect = leader();
         scope.schedule(STRAGGLER_NANOS, () -> {
             if (leader() == suspect) {
-                consensus.suspectLeader();
+                raft.suspectLeader();
             }
         });
+    }
+
+    void excuse(int member) {
+        raft.excuse(member);
     }
 
     /** Acts on a new wish at once, and returns whether that began a handover. */
     boolean steer() {
         scope.run(() -> {
             if (term != null) {
-                term.steer();
+                term.steer(raft.silenceTicks());
                 advance();
             }
         });
@@ -190,11 +207,15 @@ final class Member {
     }
 
     ReplicaStatus status() {
-        if (awaitsFounders()) {
-            List<Integer> absent = candidacy.absentFounders();
-            String problem = "the group is new, and its first election waits for members " + absent
+        if (!absentFounders().isEmpty()) {
+            String problem = "the group is new, and its first election waits for members " + absentFounders()
                     + ". Overriding the gate starts it without them.";
-            return ReplicaStatus.waiting(problem, absent, 0);
+            return ReplicaStatus.waiting(problem, absentFounders(), 0);
+        }
+        if (!absentVoter().isEmpty()) {
+            String problem = "a member lost its vote while it was away, so an election needs members " + absentVoter()
+                    + ". Overriding the gate goes on without them, and loses nothing if this disk is current.";
+            return ReplicaStatus.waiting(problem, absentVoter(), raft.term());
         }
         Members members = log.membersAt(writer.commitIndex());
         boolean isWhole = !floor.isFarAbove(log.lastIndex())
@@ -207,8 +228,8 @@ final class Member {
                 term != null && term.isLeading() ? ReplicaStatus.Role.LEADER : follower,
                 isStranded() ? "its peers had entries that it lacks, and no leader is supplying them" : "",
                 List.of(),
-                consensus.term(),
-                consensus.leader(),
+                raft.term(),
+                raft.leader(),
                 log.lastIndex(),
                 writer.commitIndex(),
                 store.checkpointIndex(),
@@ -220,14 +241,41 @@ final class Member {
                 writer.syncs());
     }
 
-    /** Whether it is waiting for entries that only an absent peer has. */
-    boolean isStranded() {
-        return floor.isAbove(synced()) && consensus.leader() == Replica.NOBODY;
+    /** Whether it cannot go on without an absent peer, unless an operator says so. */
+    boolean mayBeOverridden() {
+        return isStranded() || !absentFounders().isEmpty() || !absentVoter().isEmpty();
     }
 
-    boolean awaitsFounders() {
-        return consensus.leader() == Replica.NOBODY
-                && !candidacy.absentFounders().isEmpty();
+    /** Whether it is waiting for entries that only an absent peer has. */
+    private boolean isStranded() {
+        return floor.isAbove(synced()) && leader() == Replica.NOBODY;
+    }
+
+    private List<Integer> absentFounders() {
+        return leader() == Replica.NOBODY ? rules.absentFounders() : List.of();
+    }
+
+    private List<Integer> absentVoter() {
+        return leader() == Replica.NOBODY && leaderlessTicks >= STUCK_TICKS && !isStranded()
+                ? rules.irreplaceableVoter()
+                : List.of();
+    }
+
+    private void follow(int member, Append append) {
+        try {
+            raft.receive(member, append);
+        } catch (DivergedException e) {
+            throw new DamageException(String.valueOf(e.getMessage()));
+        }
+        if (append.term() == raft.term()) {
+            floor.heardOfCommit(append.commitIndex());
+            neededAfter = append.neededAfter();
+        }
+    }
+
+    private void afterSync() {
+        raft.synced();
+        advance();
     }
 
     private void advance() {
@@ -235,7 +283,7 @@ final class Member {
             return;
         }
         changeTerm();
-        writer.committed(consensus.commitIndex());
+        writer.committed(raft.commitIndex());
         noteIfRepaired();
         if (term == null) {
             // The sync is what the leader waits for, so it runs while earlier entries are applied.
@@ -248,7 +296,8 @@ final class Member {
         if (term != null) {
             term.advance();
         } else {
-            following.answer();
+            // A full store acknowledges nothing more, which slows the leader to the speed of checkpoints.
+            raft.acknowledge(!store.isFull(), readiness);
             writer.evictThrough(applier.appliedIndex());
         }
     }
@@ -260,8 +309,8 @@ final class Member {
     }
 
     private void changeTerm() {
-        boolean isElected = consensus.leader() == context.self();
-        if (term != null && (!isElected || term.number() != consensus.term())) {
+        LeaderState elected = raft.leading();
+        if (term != null && (elected == null || term.number() != raft.term())) {
             boolean wasLeading = term.isLeading();
             endTerm();
             if (wasLeading) {
@@ -269,12 +318,11 @@ final class Member {
                 context.listener().deposed();
             }
         }
-        if (term == null && isElected) {
-            Feed.Source source =
-                    new Feed.Source(scope, writer, store, context.peers(), context.tuning(), consensus.term());
-            term = new Term(context.self(), context.wishes(), source, consensus);
+        if (term == null && elected != null) {
+            Feed.Source source = new Feed.Source(scope, writer, store, context.peers(), context.tuning(), raft.term());
+            term = new Term(context.self(), context.wishes(), source, elected);
         }
-        announce(consensus.leader());
+        announce(raft.leader());
     }
 
     private void endTerm() {
@@ -286,9 +334,12 @@ final class Member {
     }
 
     private void announce(int leader) {
-        if (leader != knownLeader || (leader != Replica.NOBODY && consensus.term() != knownTerm)) {
+        if (leader != knownLeader || (leader != Replica.NOBODY && raft.term() != knownTerm)) {
+            if (leader != Replica.NOBODY) {
+                floor.heardOfLeader();
+            }
             knownLeader = leader;
-            knownTerm = consensus.term();
+            knownTerm = raft.term();
             context.listener().leaderChanged(leader, knownTerm);
         }
     }
@@ -310,9 +361,9 @@ final class Member {
     private void trim() {
         long checkpointIndex = store.checkpointIndex();
         long retainedBytes = context.tuning().retainedBytes();
-        long neededAfter = Math.min(checkpointIndex, term == null ? following.neededAfter() : term.neededAfter());
+        long trimIndex = Math.min(checkpointIndex, term == null ? neededAfter : term.neededAfter());
         boolean isAnyBehind = term == null ? log.members().all().size() > 1 : !term.areAllSteady();
-        writer.trim(neededAfter, !isAnyBehind ? 0 : term == null ? retainedBytes / 4 : retainedBytes);
+        writer.trim(trimIndex, !isAnyBehind ? 0 : term == null ? retainedBytes / 4 : retainedBytes);
         writer.trim(checkpointIndex, retainedBytes * CATCH_UP_FACTOR);
     }
 
@@ -323,7 +374,7 @@ final class Member {
     private Answer answer(long nonce) {
         return new Answer(
                 nonce,
-                consensus.term(),
+                raft.term(),
                 log.last(),
                 log.position(writer.commitIndex()),
                 term != null && term.isLeading(),
@@ -333,7 +384,8 @@ final class Member {
                 log.membersAt(writer.commitIndex()).voters());
     }
 
-    private boolean canLead() {
-        return candidacy.mayStand() && !isApplyScheduled && !store.isFull();
+    private Readiness readiness() {
+        boolean canLead = raft.mayStand() && !isApplyScheduled && !store.isFull();
+        return new Readiness(canLead, context.wishes().mapVersion());
     }
 }

@@ -93,6 +93,13 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void excuse(int late) {
+        if (phase instanceof Serving(Member member)) {
+            member.excuse(late);
+        }
+    }
+
+    @Override
     public int leader() {
         return phase instanceof Serving(Member member) ? member.leader() : NOBODY;
     }
@@ -117,6 +124,11 @@ final class OpenReplica implements Replica {
     @Override
     public void setMembers(List<Integer> members) {
         context.wishes().setMembers(members);
+    }
+
+    @Override
+    public void setMapVersion(long version) {
+        context.wishes().setMapVersion(version);
     }
 
     @Override
@@ -162,7 +174,7 @@ final class OpenReplica implements Replica {
             pass(waiting);
             return true;
         }
-        if (phase instanceof Serving(Member member) && (member.isStranded() || member.awaitsFounders())) {
+        if (phase instanceof Serving(Member member) && member.mayBeOverridden()) {
             LOGGER.warn(
                     "The gate of group {} was overridden: {}",
                     group(),

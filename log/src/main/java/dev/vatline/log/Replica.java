@@ -1,8 +1,10 @@
 package dev.vatline.log;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Peers;
+import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
 import dev.vatline.platform.Loop;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.random.RandomGenerator;
  * and groups are numbers that are not negative.
  */
 public interface Replica {
-    int NOBODY = -1;
+    int NOBODY = Raft.NOBODY;
 
     /**
      * Who a replica is.
@@ -29,6 +31,11 @@ public interface Replica {
     /** Carries packets to the same group's replica on another member. It may lose, repeat or reorder them. */
     interface Transport {
         void send(int member, byte[] packet);
+
+        /** For the small packets of an election, which should not wait behind entries. */
+        default void sendUrgent(int member, byte[] packet) {
+            send(member, packet);
+        }
     }
 
     /** Is called on the loop, and never from within a call to {@link Leadership} or its rows. */
@@ -45,7 +52,13 @@ public interface Replica {
     /** Returns at once, and reads the disk away from the loop. */
     static Replica open(
             Identity identity, Loop loop, Storage storage, Transport transport, Listener listener, LogTuning tuning) {
-        Peers peers = (member, message) -> transport.send(member, Packets.encode(message));
+        Peers peers = (member, message) -> {
+            if (message instanceof Message.Election) {
+                transport.sendUrgent(member, Packets.encode(message));
+            } else {
+                transport.send(member, Packets.encode(message));
+            }
+        };
         RandomGenerator random = new SplittableRandom(identity.seed());
         return new OpenReplica(
                 new Context(identity, peers, listener, tuning, new DesiredMembers(), random), loop, storage);
@@ -61,6 +74,12 @@ public interface Replica {
     /** Says that a member's connection was closed or refused. If that member led, an election starts sooner. */
     void connectionLost(int member);
 
+    /**
+     * Says that a member is alive, though its packets are late. Its silence is counted from now. The caller must limit
+     * how long it goes on saying so, or a member that is stuck is never replaced.
+     */
+    void excuse(int member);
+
     int leader();
 
     int term();
@@ -72,6 +91,9 @@ public interface Replica {
      * adds a learner, lets it catch up, promotes it and removes the others. A replica at the gate also asks these.
      */
     void setMembers(List<Integer> members);
+
+    /** States which version of the cluster's map the members come from. A leader that is behind changes no member. */
+    void setMapVersion(long version);
 
     /** Names the members that the group is moving away from. They may still have its only history. */
     void setLeaving(List<Integer> members);

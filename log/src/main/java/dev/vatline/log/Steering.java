@@ -3,16 +3,14 @@ package dev.vatline.log;
 import dev.vatline.log.feed.Feed;
 import dev.vatline.log.file.LogWriter;
 import dev.vatline.log.file.Scope;
-import dev.vatline.log.raft.Consensus;
+import dev.vatline.log.raft.FollowerProgress;
+import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.rejoin.DesiredMembers;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,36 +19,35 @@ final class Steering {
     /** A preferred leader must have kept up for this long, so that one that keeps failing is not chosen each time. */
     private static final int STEADY_TICKS = 20;
 
+    /** A member is absent once it has been silent this many times as long as a leader may be. */
+    private static final int ABSENCE_FACTOR = 3;
+
     private static final int LEARNERS = 2;
     private static final long STALLED_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-    private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A successor has this long to catch up, and then as long again to take over. */
+    private static final long HAND_OVER_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final int self;
-    private final DesiredMembers wishes;
+    private final DesiredMembers desired;
     private final Scope scope;
-    private final Consensus consensus;
+    private final LeaderState leader;
     private final LogWriter writer;
     private final Leading leading;
-    private final Map<Integer, Feed> feeds;
-    private @Nullable Feed successor;
-    private @Nullable BooleanSupplier isTransferOver;
+    private @Nullable FollowerProgress successor;
+    private boolean hasAskedSuccessor;
     private long handOverNanos;
+    private long newestMapVersion;
 
-    Steering(
-            int self,
-            DesiredMembers wishes,
-            Feed.Source source,
-            Consensus consensus,
-            Leading leading,
-            Map<Integer, Feed> feeds) {
+    Steering(int self, DesiredMembers desired, Feed.Source source, LeaderState leader, Leading leading) {
         this.self = self;
-        this.wishes = wishes;
+        this.desired = desired;
         this.scope = source.scope();
-        this.consensus = consensus;
+        this.leader = leader;
         this.writer = source.writer();
         this.leading = leading;
-        this.feeds = feeds;
         this.handOverNanos = scope.nowNanos() - RETRY_NANOS;
     }
 
@@ -58,24 +55,26 @@ final class Steering {
         return successor != null;
     }
 
-    void tick() {
-        if (successor != null) {
+    /** Takes the next step, if there is one and the last has ended. */
+    void step(int silenceTicks) {
+        if (successor != null || !leader.mayChangeMembers()) {
             return;
         }
         Members members = writer.log().members();
-        if (members.index() > writer.commitIndex()) {
-            return;
-        }
-        Feed preferred = feeds.get(wishes.preferredLeader());
-        if (wishes.isRetiring() || isDiskStalled()) {
-            handOver(voters().max(Comparator.comparingLong(Feed::syncedIndex)));
-        } else if (!wishes.members().isEmpty() && !isAsWished(members)) {
-            if (leading.isProposed()) {
-                changeMembers(members);
+        Optional<FollowerProgress> absentee = absentee(members, ABSENCE_FACTOR * silenceTicks);
+        if (desired.isRetiring() || isDiskStalled()) {
+            handOver(possibleLeaders().max(Comparator.comparingLong(FollowerProgress::syncedIndex)));
+        } else if (absentee.isPresent()) {
+            change(() -> leader.remove(absentee.get().member()));
+        } else if (isMapCurrent()) {
+            // A lone voter hears nobody but its members, so it cannot feed a newcomer before adding it.
+            leader.setGuests(members.voters().size() > 1 ? desired.members() : List.of());
+            if (!moveMembers(members)) {
+                handOver(possibleLeaders()
+                        .filter(voter -> voter.member() == desired.preferredLeader())
+                        .filter(voter -> voter.steadyTicks() >= STEADY_TICKS)
+                        .findAny());
             }
-        } else if (preferred != null && preferred.steadyTicks() >= STEADY_TICKS) {
-            handOver(
-                    voters().filter(feed -> feed.member() == preferred.member()).findAny());
         }
     }
 
@@ -85,15 +84,100 @@ final class Steering {
             return;
         }
         long lastIndex = writer.log().lastIndex();
-        long committed = isDiskStalled() ? consensus.commitIndex() : writer.commitIndex();
-        if (isTransferOver == null && successor.syncedIndex() == lastIndex && committed == lastIndex) {
-            isTransferOver = consensus.transferTo(successor.member());
-        } else if (isTransferOver == null
-                ? scope.nowNanos() - handOverNanos > CATCH_UP_NANOS
-                : isTransferOver.getAsBoolean()) {
+        boolean isSettled = isDiskStalled() || writer.commitIndex() == lastIndex;
+        if (!hasAskedSuccessor && successor.syncedIndex() == lastIndex && isSettled) {
+            leader.handOverTo(successor.member());
+            hasAskedSuccessor = true;
+            handOverNanos = scope.nowNanos();
+        } else if (scope.nowNanos() - handOverNanos > HAND_OVER_STEP_NANOS) {
             successor = null;
-            isTransferOver = null;
+            hasAskedSuccessor = false;
             leading.hold(false);
+        }
+    }
+
+    /**
+     * A member that should leave until it answers again. A replica that restarts must hear from every other voter, so
+     * one that stays dead must stop being one. Two voters always remain, and then each commit is on both.
+     */
+    private Optional<FollowerProgress> absentee(Members members, int absenceTicks) {
+        if (desired.members().isEmpty() || members.voters().size() == 1) {
+            return Optional.empty();
+        }
+        return followers(members.voters().size() > 2 ? members.all() : members.learners())
+                .filter(follower -> follower.silentTicks() >= absenceTicks)
+                .findFirst();
+    }
+
+    /**
+     * A leader with an old map would undo a move that has ended, and bring back a member that is about to delete its
+     * copy. Of any majority, one has heard of the map that the last move followed.
+     */
+    private boolean isMapCurrent() {
+        for (FollowerProgress follower : leader.followers()) {
+            newestMapVersion = Math.max(newestMapVersion, follower.readiness().mapVersion());
+        }
+        return desired.mapVersion() >= newestMapVersion;
+    }
+
+    /**
+     * A newcomer catches up, becomes a learner, and then votes. A silent voter leaves before its replacement is
+     * promoted, and one that answers leaves after, so that the group never needs more of its live members than it did.
+     *
+     * @return whether a move is under way, and not merely waiting for a replica that is absent or behind
+     */
+    private boolean moveMembers(Members members) {
+        if (desired.members().isEmpty()) {
+            return false;
+        }
+        int voters = members.voters().size();
+        Optional<Integer> unwanted =
+                members.learners().stream().filter(this::isUnwanted).findFirst();
+        Optional<Integer> newcomer = desired.members().stream()
+                .filter(member -> !members.all().contains(member) && (voters == 1 || isSteady(member)))
+                .findFirst();
+        Optional<Integer> ready =
+                members.learners().stream().filter(this::isSteady).findFirst();
+        boolean hasTooMany = voters > desired.members().size();
+        Optional<FollowerProgress> leaver = followers(members.voters())
+                .filter(voter -> isUnwanted(voter.member()))
+                .max(Comparator.comparingLong(FollowerProgress::silentTicks))
+                .filter(voter -> hasTooMany || (voter.isSilent() && ready.isPresent() && voters > 2))
+                .filter(voter -> canCommitWithout(voter.member(), members));
+        if (unwanted.isPresent()) {
+            change(() -> leader.remove(unwanted.get()));
+        } else if (newcomer.isPresent() && members.learners().size() < LEARNERS) {
+            change(() -> leader.addLearner(newcomer.get()));
+        } else if (leaver.isPresent()) {
+            change(() -> leader.remove(leaver.get().member()));
+        } else if (ready.isPresent()) {
+            change(() -> leader.promote(ready.get()));
+        } else if (hasTooMany && isUnwanted(self)) {
+            handOver(possibleLeaders()
+                    .filter(voter -> !isUnwanted(voter.member()))
+                    .findFirst());
+        } else {
+            return !desired.members().containsAll(members.all());
+        }
+        return true;
+    }
+
+    /** A change must not come between the parts of a batch, so it may have to wait for the next step. */
+    private void change(Runnable change) {
+        if (leading.isProposed()) {
+            change.run();
+        }
+    }
+
+    private boolean canCommitWithout(int member, Members members) {
+        return members.without(members.index(), member).isMajority(voter -> voter == self || isSteady(voter));
+    }
+
+    private void handOver(Optional<FollowerProgress> candidate) {
+        if (candidate.isPresent() && (desired.isRetiring() || scope.nowNanos() - handOverNanos >= RETRY_NANOS)) {
+            successor = candidate.get();
+            handOverNanos = scope.nowNanos();
+            leading.hold(true);
         }
     }
 
@@ -101,68 +185,20 @@ final class Steering {
         return writer.unfinishedWriteNanos() > STALLED_DISK_NANOS;
     }
 
-    private boolean isAsWished(Members members) {
-        return members.learners().isEmpty() && Set.copyOf(members.voters()).equals(Set.copyOf(wishes.members()));
-    }
-
-    /**
-     * Newcomers catch up as learners first. A silent voter leaves before its replacement is promoted, and one that
-     * answers leaves after, so that the group never needs more of its live members than it did.
-     */
-    private void changeMembers(Members members) {
-        Optional<Integer> unwanted =
-                members.learners().stream().filter(this::isUnwanted).findFirst();
-        Optional<Integer> missing = wishes.members().stream()
-                .filter(member -> !members.all().contains(member))
-                .findFirst();
-        Optional<Feed> ready =
-                feeds(members.learners()).filter(feed -> feed.steadyTicks() > 0).findFirst();
-        Optional<Feed> leaver = feeds(members.voters())
-                .filter(feed -> isUnwanted(feed.member()))
-                .max(Comparator.comparingLong(Feed::silentNanos));
-        boolean hasTooMany = members.voters().size() > wishes.members().size();
-        if (unwanted.isPresent()) {
-            consensus.remove(unwanted.get());
-        } else if (missing.isPresent() && members.learners().size() < LEARNERS) {
-            consensus.addLearner(missing.get());
-        } else if (leaver.isPresent()
-                && (hasTooMany
-                        || (leaver.get().isSilent()
-                                && ready.isPresent()
-                                && members.voters().size() > 2))
-                && canCommitWithout(leaver.get().member(), members)) {
-            consensus.remove(leaver.get().member());
-        } else if (ready.isPresent()) {
-            consensus.promote(ready.get().member());
-        } else if (hasTooMany && isUnwanted(self)) {
-            handOver(voters().filter(feed -> !isUnwanted(feed.member())).findFirst());
-        }
-    }
-
-    private boolean canCommitWithout(int member, Members members) {
-        long others = feeds(members.voters())
-                .filter(feed -> feed.member() != member && feed.steadyTicks() > 0)
-                .count();
-        return 1 + others > (members.voters().size() - 1) / 2;
-    }
-
     private boolean isUnwanted(int member) {
-        return !wishes.members().contains(member);
+        return !desired.members().contains(member);
     }
 
-    private void handOver(Optional<Feed> candidate) {
-        if (candidate.isPresent() && (wishes.isRetiring() || scope.nowNanos() - handOverNanos >= RETRY_NANOS)) {
-            successor = candidate.get();
-            handOverNanos = scope.nowNanos();
-            leading.hold(true);
-        }
+    private boolean isSteady(int member) {
+        FollowerProgress follower = leader.follower(member);
+        return follower != null && follower.steadyTicks() > 0;
     }
 
-    private Stream<Feed> voters() {
-        return feeds(writer.log().members().voters()).filter(Feed::canLead);
+    private Stream<FollowerProgress> possibleLeaders() {
+        return followers(writer.log().members().voters()).filter(FollowerProgress::canLead);
     }
 
-    private Stream<Feed> feeds(List<Integer> members) {
-        return feeds.values().stream().filter(feed -> members.contains(feed.member()));
+    private Stream<FollowerProgress> followers(List<Integer> members) {
+        return leader.followers().stream().filter(follower -> members.contains(follower.member()));
     }
 }

@@ -2,48 +2,46 @@ package dev.vatline.log;
 
 import dev.vatline.log.feed.Feed;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.raft.Consensus;
+import dev.vatline.log.raft.FollowerProgress;
+import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Members;
-import dev.vatline.log.raft.Message.Appended;
-import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.SnapshotProgress;
+import dev.vatline.log.raft.Timing;
 import dev.vatline.log.rejoin.DesiredMembers;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A term that this replica has won: its feeds from the start, and its leadership once the store is up to date. */
 final class Term {
+    /** A follower that has been silent for this long no longer holds back the trimming of the log. */
+    private static final long FORGOTTEN_TICKS = TimeUnit.SECONDS.toNanos(10) / Timing.TICK_NANOS;
+
     private final int self;
-    private final DesiredMembers wishes;
+    private final DesiredMembers desired;
     private final Feed.Source source;
-    private final Consensus consensus;
+    private final LeaderState leader;
     private final LogWriter writer;
-    private final long firstIndex;
-    private final NavigableMap<Integer, Feed> feeds = new TreeMap<>();
-    private long membersIndex = -1;
-    private int lastEpoch;
+    private List<FollowerProgress> fed = List.of();
+    private List<Feed> feeds = List.of();
     private @Nullable Leading leading;
     private @Nullable Steering steering;
 
-    Term(int self, DesiredMembers wishes, Feed.Source source, Consensus consensus) {
+    Term(int self, DesiredMembers desired, Feed.Source source, LeaderState leader) {
         this.self = self;
-        this.wishes = wishes;
+        this.desired = desired;
         this.source = source;
-        this.consensus = consensus;
+        this.leader = leader;
         this.writer = source.writer();
-        this.firstIndex = writer.log().lastIndex();
     }
 
     int number() {
-        return source.term();
+        return leader.term();
     }
 
     /** The index of the term's own first entry. */
     long firstIndex() {
-        return firstIndex;
+        return leader.firstIndex();
     }
 
     boolean isLeading() {
@@ -59,65 +57,30 @@ final class Term {
     }
 
     Leadership lead() {
-        leading = new Leading(source, consensus, this::replicate);
-        steering = new Steering(self, wishes, source, consensus, leading, feeds);
+        leading = new Leading(source, leader, this::replicate);
+        steering = new Steering(self, desired, source, leader, leading);
         return leading;
     }
 
-    void receive(int member, Appended appended) {
-        Feed feed = feeds.get(member);
-        if (feed != null
-                && appended.term() == number()
-                && appended.matchedIndex() <= writer.log().lastIndex()) {
-            feed.receive(appended);
-            consensus.acknowledged(member, number(), Math.min(feed.syncedIndex(), majorityIndex()));
-        }
-    }
-
-    /** What a true majority has. Among four voters MicroRaft would commit on two, so it is never told of more. */
-    private long majorityIndex() {
-        List<Integer> voters = writer.log().members().voters();
-        if (voters.size() < 4 || voters.size() % 2 == 1) {
-            return Long.MAX_VALUE;
-        }
-        return feeds.values().stream()
-                .filter(feed -> voters.contains(feed.member()))
-                .mapToLong(Feed::syncedIndex)
-                .sorted()
-                .skip(voters.size() / 2 - 1)
-                .findFirst()
-                .orElse(0);
-    }
-
-    void receive(int member, Mismatch mismatch) {
-        Feed feed = feeds.get(member);
-        if (feed != null && mismatch.term() == number()) {
-            feed.receive(mismatch);
-        }
-        if (feed != null && mismatch.term() >= number()) {
-            consensus.refused(member, mismatch.term());
-        }
-    }
-
     void receive(int member, SnapshotProgress progress) {
-        Feed feed = feeds.get(member);
-        if (feed != null && progress.term() == number()) {
-            feed.receive(progress);
+        for (Feed feed : feeds) {
+            if (feed.follower().member() == member && progress.term() == number()) {
+                feed.receive(progress);
+            }
         }
     }
 
     void tick() {
-        long neededAfter = neededAfter();
-        feeds.values().forEach(feed -> feed.tick(neededAfter));
+        leader.setNeededAfter(neededAfter());
+        feeds.forEach(Feed::tick);
         if (leading != null) {
             leading.freezeIfDue();
         }
-        steer();
     }
 
-    void steer() {
+    void steer(int silenceTicks) {
         if (steering != null) {
-            steering.tick();
+            steering.step(silenceTicks);
         }
     }
 
@@ -131,29 +94,31 @@ final class Term {
 
     /** The index after which the followers that answer need the log. */
     long neededAfter() {
-        return feeds.values().stream()
-                .filter(feed -> feed.silentNanos() < TimeUnit.SECONDS.toNanos(10))
+        return feeds.stream()
+                .filter(feed -> feed.follower().silentTicks() < FORGOTTEN_TICKS)
                 .mapToLong(Feed::neededAfter)
                 .min()
                 .orElse(writer.commitIndex());
     }
 
     boolean areAllSteady() {
-        return feeds.values().stream().allMatch(feed -> feed.steadyTicks() > 0);
+        return leader.followers().stream().allMatch(follower -> follower.steadyTicks() > 0);
     }
 
+    /** One that has no vote yet has not caught up, since the group cannot do without another member until it has. */
     List<ReplicaStatus.Follower> followers() {
-        return feeds.values().stream()
-                .map(feed -> new ReplicaStatus.Follower(
-                        feed.member(),
-                        feed.syncedIndex(),
-                        TimeUnit.NANOSECONDS.toMillis(feed.silentNanos()),
-                        feed.steadyTicks() > 0))
+        List<Integer> voters = writer.log().membersAt(writer.commitIndex()).voters();
+        return leader.followers().stream()
+                .map(follower -> new ReplicaStatus.Follower(
+                        follower.member(),
+                        follower.syncedIndex(),
+                        TimeUnit.NANOSECONDS.toMillis(follower.silentTicks() * Timing.TICK_NANOS),
+                        follower.steadyTicks() > 0 && voters.contains(follower.member())))
                 .toList();
     }
 
     void end() {
-        feeds.values().forEach(Feed::close);
+        feeds.forEach(Feed::close);
         if (leading != null) {
             leading.end();
         }
@@ -165,42 +130,44 @@ final class Term {
             leading.propose();
         }
         writer.flush();
+        refreshFeeds();
         Members members = writer.log().members();
-        if (members.index() != membersIndex) {
-            membersIndex = members.index();
-            feeds.values().stream()
-                    .filter(feed -> !members.all().contains(feed.member()))
-                    .forEach(Feed::close);
-            feeds.keySet().retainAll(members.all());
-            members.all().stream()
-                    .filter(member -> member != self)
-                    .forEach(member -> feeds.computeIfAbsent(member, _ -> new Feed(source, member, () -> ++lastEpoch)));
-        }
-        for (Feed feed : feeds.values()) {
+        for (Feed feed : feeds) {
             feed.setUrgent(isHandingOver() || isNeeded(feed, members));
         }
         // Sockets are written in this order, and the follower that is ahead is the likelier to answer first.
-        for (Feed feed : feeds.values()) {
+        for (Feed feed : feeds) {
             if (feed.isUrgent()) {
                 feed.send();
             }
         }
         long sentToAll = writer.commitIndex();
-        for (Feed feed : feeds.values()) {
+        for (Feed feed : feeds) {
             feed.send();
-            sentToAll = Math.min(sentToAll, feed.sentIndex());
+            sentToAll = Math.min(sentToAll, feed.follower().sentIndex());
         }
         writer.evictThrough(sentToAll);
+    }
+
+    private void refreshFeeds() {
+        if (!fed.equals(leader.followers())) {
+            List<FollowerProgress> followers = leader.followers();
+            feeds.stream().filter(feed -> !followers.contains(feed.follower())).forEach(Feed::close);
+            feeds = followers.stream()
+                    .map(each -> fed.contains(each) ? feeds.get(fed.indexOf(each)) : new Feed(source, each))
+                    .toList();
+            fed = followers;
+        }
     }
 
     /** Whether a follower is among the fewest that make a majority, taking those that have synced the most. */
     private boolean isNeeded(Feed feed, Members members) {
         int ahead = 0;
-        for (Feed other : feeds.values()) {
-            if (members.voters().contains(other.member()) && other.isAheadOf(feed)) {
+        for (Feed other : feeds) {
+            if (members.voters().contains(other.follower().member()) && other.isAheadOf(feed)) {
                 ahead++;
             }
         }
-        return leading == null || ahead < members.voters().size() / 2;
+        return leading == null || ahead < members.majority() - 1;
     }
 }

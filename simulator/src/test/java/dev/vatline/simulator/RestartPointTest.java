@@ -12,10 +12,7 @@ import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * MicroRaft forgets entries at round indices, and keeps a few before them. A replica that restarted just short of such
- * an index never gave it those few, and a follower that is still behind them must not make it look.
- */
+/** A replica that has just restarted leads, and must feed a follower that is behind the point of that restart. */
 class RestartPointTest {
     private final World world = World.plan()
             .regions("east")

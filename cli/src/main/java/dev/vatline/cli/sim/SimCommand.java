@@ -94,7 +94,6 @@ public final class SimCommand implements Callable<Integer> {
     /** Simulated nodes complain of every fault, and their lines could not be told apart. */
     static void silenceNodes() {
         System.setProperty("org.slf4j.simpleLogger.log.dev.vatline", "off");
-        System.setProperty("org.slf4j.simpleLogger.log.io.microraft", "off");
     }
 
     private void showProgress(Tally tally) {

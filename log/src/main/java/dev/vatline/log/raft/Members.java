@@ -4,6 +4,8 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /** A group's members, and the index of the entry that made them so. The founders' index is zero. */
@@ -30,8 +32,46 @@ public record Members(long index, List<Integer> voters, List<Integer> learners) 
         return Stream.concat(voters.stream(), learners.stream()).toList();
     }
 
-    /** The fewest voters that can hold a commit. Among four, MicroRaft commits on two and elects with three. */
-    public int commitQuorum() {
-        return voters.size() == 2 ? 2 : (voters.size() + 1) / 2;
+    public int majority() {
+        return voters.size() / 2 + 1;
+    }
+
+    /** Whether most voters pass a test. */
+    public boolean isMajority(IntPredicate test) {
+        return voters.stream().filter(test::test).count() >= majority();
+    }
+
+    /** The highest index that most voters have reached. It allocates nothing, since each commit calls it. */
+    long majorityIndex(IntToLongFunction reached) {
+        long best = 0;
+        for (int i = 0; i < voters.size(); i++) {
+            long candidate = reached.applyAsLong(voters.get(i));
+            int holders = 0;
+            for (int j = 0; j < voters.size(); j++) {
+                holders += reached.applyAsLong(voters.get(j)) >= candidate ? 1 : 0;
+            }
+            best = holders >= majority() ? Math.max(best, candidate) : best;
+        }
+        return best;
+    }
+
+    public Members without(long newIndex, int member) {
+        return new Members(newIndex, except(voters, member), except(learners, member));
+    }
+
+    Members withLearner(long newIndex, int member) {
+        return new Members(newIndex, voters, plus(learners, member));
+    }
+
+    Members withVoter(long newIndex, int member) {
+        return new Members(newIndex, plus(voters, member), except(learners, member));
+    }
+
+    private static List<Integer> plus(List<Integer> members, int member) {
+        return Stream.concat(members.stream(), Stream.of(member)).toList();
+    }
+
+    private static List<Integer> except(List<Integer> members, int member) {
+        return members.stream().filter(other -> other != member).toList();
     }
 }

@@ -25,12 +25,18 @@ public sealed interface Message {
     record Append(int term, int epoch, Position previous, long commitIndex, long neededAfter, List<Entry> entries)
             implements Message {}
 
+    /** A follower's log is the leader's up to {@code matchedIndex}, and durable up to {@code syncedIndex}. */
+    record Appended(int term, int epoch, long matchedIndex, long syncedIndex, Readiness readiness) implements Message {}
+
     /**
-     * A follower's log is the leader's up to {@code matchedIndex}, and durable up to {@code syncedIndex}.
+     * What a follower tells its leader of itself. Raft only carries it.
      *
      * @param canLead whether it would take over if it were asked
+     * @param mapVersion the version of the cluster's map that its node has
      */
-    record Appended(int term, int epoch, long matchedIndex, long syncedIndex, boolean canLead) implements Message {}
+    record Readiness(boolean canLead, long mapVersion) {
+        public static final Readiness UNKNOWN = new Readiness(false, 0);
+    }
 
     /** A follower lacks the entry at {@code index}, and suggests where the leader should try next. */
     record Mismatch(int term, int epoch, long index, long suggestedIndex) implements Message {}

@@ -10,6 +10,7 @@ import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Message.Ballot;
 import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.raft.Message.Readiness;
 import dev.vatline.log.raft.Message.Round;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
@@ -18,19 +19,20 @@ import java.util.ArrayList;
 
 /** The binary form of a {@link Message}. Its first byte has the format's version above the kind of message. */
 public final class Packets {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private Packets() {}
 
     public static byte[] encode(Message message) {
         Encoder out = switch (message) {
             case Append append -> encode(append);
-            case Appended(int term, int epoch, long matched, long synced, boolean canLead) ->
+            case Appended(int term, int epoch, long matched, long synced, Readiness readiness) ->
                 start(1).number(term)
                         .number(epoch)
                         .number(matched)
                         .number(synced)
-                        .flag(canLead);
+                        .flag(readiness.canLead())
+                        .number(readiness.mapVersion());
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 start(2).number(term).number(epoch).number(index).number(suggested);
             case Canvass(int term, Round round, Position last) ->
@@ -68,7 +70,7 @@ public final class Packets {
         }
         return switch (first & 0xF) {
             case 0 -> decodeAppend(in);
-            case 1 -> new Appended(in.count(), in.count(), index(in), index(in), in.flag());
+            case 1 -> new Appended(in.count(), in.count(), index(in), index(in), new Readiness(in.flag(), in.number()));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
             case 3 -> new Canvass(in.count(), round(in.below(3)), Position.decode(in));
             case 4 -> new Ballot(in.count(), in.flag(), in.flag());

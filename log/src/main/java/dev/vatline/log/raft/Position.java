@@ -6,7 +6,7 @@ import dev.vatline.base.MalformedException;
 
 /** Where an entry is in a log. Of two logs, the one whose last position compares higher is ahead. */
 public record Position(long index, int term) implements Comparable<Position> {
-    /** What comes before the first entry. MicroRaft takes index zero to mean that the members are not known. */
+    /** What comes before the first entry. Its index is one in every stored log. */
     public static final Position ORIGIN = new Position(1, 0);
 
     public static Position decode(Decoder in) {

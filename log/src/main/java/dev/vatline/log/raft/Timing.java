@@ -2,24 +2,24 @@ package dev.vatline.log.raft;
 
 import java.util.concurrent.TimeUnit;
 
-/** The times that decide how soon a failure is noticed, and how much trouble passes for none. */
+/**
+ * How soon a failure is noticed, and how much trouble passes for none. Raft counts ticks and never reads a clock. A
+ * loop that is late ticks once, so a replica cannot take its own lateness for the silence of a peer.
+ */
 public final class Timing {
-    /** A replica looks at its timers about this often. */
     public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** A follower that has been sent nothing for this long gets a heartbeat at the next tick. */
-    public static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(140);
+    /** A follower that has been sent nothing for this many ticks gets a heartbeat. */
+    static final int HEARTBEAT_TICKS = 2;
 
     /**
-     * After this many ticks of silence a follower stands, or a leader steps down. It outlasts a TCP segment that is
-     * lost twice (200 ms, then 400), and both followers must fall silent at once.
+     * At this tick of silence a follower stands, or a leader resigns. It comes after 0.9 s or more, which outlasts a
+     * TCP segment that is lost twice (200 ms, then 400).
      */
-    static final int SILENT_TICKS = 9;
+    static final int SILENCE_TICKS = 10;
 
-    public static final long SILENCE_NANOS = SILENT_TICKS * TICK_NANOS;
-
-    /** An election that has no result is tried again after this, plus up to as much again. */
-    static final int ELECTION_MILLIS = 250;
+    /** An election with no result is tried again after this many ticks, plus fewer than as many again. */
+    static final int RETRY_TICKS = 3;
 
     private Timing() {}
 }

@@ -10,6 +10,7 @@ public final class DesiredMembers {
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
     private int preferredLeader = Replica.NOBODY;
+    private long mapVersion;
     private boolean mayFound = true;
     private boolean isRetiring;
 
@@ -20,6 +21,15 @@ public final class DesiredMembers {
 
     public void setMembers(List<Integer> members) {
         this.members = List.copyOf(members);
+    }
+
+    /** The version of the cluster's map that named them. */
+    public long mapVersion() {
+        return mapVersion;
+    }
+
+    public void setMapVersion(long version) {
+        mapVersion = version;
     }
 
     List<Integer> leaving() {

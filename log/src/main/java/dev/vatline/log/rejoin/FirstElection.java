@@ -14,11 +14,11 @@ import java.util.Set;
  * only after a sync. So no term begins until every founder's disk shows that it has joined, and no entry is written
  * until every founder's disk has a term. The {@link RejoinCheck} relies on both.
  */
-public final class FirstElection {
+final class FirstElection {
     private final Set<Integer> joined = new HashSet<>();
     private final Set<Integer> inTerm = new HashSet<>();
 
-    public void heard(int member, Election message) {
+    void heard(int member, Election message) {
         boolean hasTerm = switch (message) {
             case Canvass canvass -> canvass.round() != Round.POLL;
             case Ballot ballot -> !ballot.isPoll() && ballot.term() > 0;
@@ -31,7 +31,7 @@ public final class FirstElection {
     }
 
     /** Those of the others that a replica in this term has yet to hear from. */
-    public List<Integer> absent(List<Integer> others, int term) {
+    List<Integer> absent(List<Integer> others, int term) {
         Set<Integer> present = term == 0 ? joined : inTerm;
         return others.stream().filter(member -> !present.contains(member)).toList();
     }

@@ -1,5 +1,6 @@
 package dev.vatline.log.rejoin;
 
+import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Ask;
@@ -77,11 +78,7 @@ public final class RejoinCheck {
 
     /** The members whose answers are missing. A replica with no vote can have broken no promise. */
     public List<Integer> awaited() {
-        boolean hasNoVote = answers.values().stream()
-                .anyMatch(answer -> answer.isLeader()
-                        && !answer.members().voters().contains(self)
-                        && !answer.settledVoters().contains(self));
-        return hasNoVote
+        return answers.values().stream().anyMatch(this::showsNoVote)
                 ? List.of()
                 : required().stream()
                         .filter(member -> !answers.containsKey(member))
@@ -130,21 +127,39 @@ public final class RejoinCheck {
         return new Pledge(term, vote, own.isImpaired());
     }
 
+    /** A leader that was paused may have been replaced, so most of its voters must have answered with no later term. */
+    private boolean showsNoVote(Answer answer) {
+        return answer.isLeader()
+                && !answer.members().voters().contains(self)
+                && !answer.settledVoters().contains(self)
+                && answer.members()
+                        .isMajority(voter ->
+                                answers.containsKey(voter) && answers.get(voter).term() <= answer.term());
+    }
+
     /**
-     * A change of members that this replica has not seen may yet be undone, so then the old voters count too. And the
-     * group may have left all of these behind, so unless a leader has answered, so do those that the node names. They
-     * stand in for an old voter that has been removed, since the change that took it out is known to have committed.
+     * Those who, with this replica, may have elected a leader or committed an entry that the others know nothing of.
+     *
+     * <ul>
+     *   <li>The voters of the best log.
+     *   <li>Its learners, if it has two voters. This replica may have promoted one, and made a majority with it.
+     *   <li>The former voters, unless the change that took them out is known to have committed. The node's map can show
+     *       that, by naming them as removed.
+     *   <li>Those that the node's map names, if the group may have left all of these behind.
+     * </ul>
      */
     private Set<Integer> required() {
         Answer best = best();
-        Set<Integer> required = new TreeSet<>(best.members().voters());
+        Members members = best.members();
+        Set<Integer> required = new TreeSet<>(members.voters().size() == 2 ? members.all() : members.voters());
         boolean isLeaderless = everyone().noneMatch(Answer::isLeader);
-        if (best.members().index() != own.members().index()) {
+        // A lone voter's change has committed as soon as it is on that voter's disk.
+        if (committed().index() < members.index() && !(isLone() && members.equals(own.members()))) {
             best.settledVoters().stream()
                     .filter(member -> !isLeaderless || !removed.contains(member))
                     .forEach(required::add);
         }
-        if (isLeaderless) {
+        if (isLeaderless && !areMembersCurrent()) {
             required.addAll(wanted);
         }
         // A group that moves back to its founders finds their folders empty, and must not be founded a second time.
@@ -154,6 +169,16 @@ public final class RejoinCheck {
         }
         required.remove(self);
         return required;
+    }
+
+    /** The members cannot change without another voter, so it is enough that those have answered from sound disks. */
+    private boolean areMembersCurrent() {
+        List<Integer> voters = best().members().voters();
+        return voters.size() > 1
+                && voters.stream()
+                        .allMatch(voter -> voter == self
+                                || (answers.containsKey(voter)
+                                        && !answers.get(voter).isImpaired()));
     }
 
     /** Whether the replica's log has it as the only voter. */
@@ -180,7 +205,13 @@ public final class RejoinCheck {
     private boolean mayHaveLostCommits() {
         return mayHaveHistory()
                 && everyone().noneMatch(Answer::isLeader)
-                && impaired().size() >= best().members().commitQuorum();
+                && impaired().size() >= fewestHolders();
+    }
+
+    /** The fewest voters that may hold a commit. Among four, it may date from when there were three. */
+    private int fewestHolders() {
+        int voters = best().members().voters().size();
+        return voters == 2 ? 2 : Math.ceilDiv(voters, 2);
     }
 
     /** Every founder has a term before anything commits: see {@link FirstElection}. Damage may hide one. */

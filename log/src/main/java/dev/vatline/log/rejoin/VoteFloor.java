@@ -1,6 +1,6 @@
 package dev.vatline.log.rejoin;
 
-import dev.vatline.log.raft.Consensus;
+import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Position;
 import java.util.function.Supplier;
@@ -20,6 +20,7 @@ public final class VoteFloor {
     private int strandedTicks;
     private long heardCommitIndex;
     private boolean wasRemoved;
+    private boolean allowsStandIns;
 
     public boolean isAbove(Position other) {
         return other.isBehind(position);
@@ -27,7 +28,7 @@ public final class VoteFloor {
 
     /** Whether a log is so far from what a leader last said was committed that the group could not lean on it. */
     public boolean isFarAbove(long lastIndex) {
-        return heardCommitIndex - lastIndex > Consensus.PENDING_ENTRIES;
+        return heardCommitIndex - lastIndex > LeaderState.PENDING_ENTRIES;
     }
 
     public void heardOfCommit(long index) {
@@ -45,10 +46,20 @@ public final class VoteFloor {
         committed = Position.ORIGIN;
         again = null;
         wasRemoved = true;
+        allowsStandIns = true;
+    }
+
+    /** Whether an operator has said, since there was last a leader, that a voter which does not answer is gone. */
+    boolean allowsStandIns() {
+        return allowsStandIns;
+    }
+
+    public void heardOfLeader() {
+        allowsStandIns = false;
     }
 
     /** Whether an operator has said to go on without the members that are absent. */
-    public boolean wasRemoved() {
+    boolean wasRemoved() {
         return wasRemoved;
     }
 

@@ -28,7 +28,7 @@ final class PacketsTest {
                                     5,
                                     Entry.Kind.MEMBERS,
                                     MEMBERS.encode(new Encoder()).finish()))),
-            new Message.Appended(5, 2, 302, 301, true),
+            new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, 12)),
             new Message.Mismatch(5, 2, 300, 17),
             new Message.Canvass(6, Message.Round.HANDOVER, POSITION),
             new Message.Ballot(6, true, false),
@@ -49,7 +49,7 @@ final class PacketsTest {
 
     @Test
     void anotherVersionIsRefusedByName() {
-        assertThatThrownBy(() -> Packets.decode(new byte[] {0x26, 1})).hasMessageContaining("format 2");
+        assertThatThrownBy(() -> Packets.decode(new byte[] {0x36, 1})).hasMessageContaining("format 3");
     }
 
     @Test

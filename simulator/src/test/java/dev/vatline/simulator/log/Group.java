@@ -27,6 +27,7 @@ final class Group {
     final Ledger ledger;
     final Set<List<Integer>> blocked = new HashSet<>();
     List<Integer> wanted;
+    long mapVersion;
     long delayNanos = 100_000;
     long jitterNanos = 50_000;
     Predicate<List<Integer>> isLossy = _ -> true;
@@ -76,7 +77,8 @@ final class Group {
 
     void want(List<Integer> members) {
         wanted = members;
-        machines.stream().filter(Machine::isUp).forEach(machine -> machine.replica.setMembers(members));
+        mapVersion++;
+        machines.stream().filter(Machine::isUp).forEach(Machine::readMap);
     }
 
     void isolate(int id) {

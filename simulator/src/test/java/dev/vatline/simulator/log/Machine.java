@@ -48,7 +48,12 @@ final class Machine implements Replica.Listener {
         Replica.Identity identity = new Replica.Identity(7, id, group.founders, group.random.nextLong());
         replica = Replica.open(
                 identity, loop, disk.storage(), (to, packet) -> group.send(id, to, packet), this, group.tuning);
+        readMap();
+    }
+
+    void readMap() {
         replica.setMembers(group.wanted);
+        replica.setMapVersion(group.mapVersion);
     }
 
     void kill() {

@@ -180,6 +180,27 @@ final class MembersTest {
         }
     }
 
+    /** The member that has left would be brought back, and would delete its copy on hearing the newer map. */
+    @Test
+    void aLeaderWithAnOldMapDoesNotUndoAMove() {
+        Group group = Group.started(1, 3, LogTuning.TINY);
+        Machine stale = group.machine(1);
+        group.machine(3).start();
+        group.want(List.of(0, 1, 3));
+        List.of(stale, group.machine(2)).forEach(machine -> {
+            machine.replica.setMembers(group.founders);
+            machine.replica.setMapVersion(0);
+        });
+        group.awaitHealth();
+        group.machine(0).replica.setPreferredLeader(stale.id);
+        group.await("the handover", () -> group.leader() == stale);
+        group.run(5000);
+        assertThat(stale.status().voters()).containsExactly(0, 1, 3);
+
+        group.want(List.of(1, 2, 3));
+        group.awaitHealth();
+    }
+
     private static void commitUntilHealthy(Group group, long longestPauseMillis) {
         commitUntil(group, longestPauseMillis, group::isHealthy);
     }

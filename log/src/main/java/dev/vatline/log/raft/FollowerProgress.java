@@ -1,0 +1,207 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.log.raft.Message.Appended;
+import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.raft.Message.Readiness;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a leader knows of one follower's log. It probes until it knows where the two logs agree, and then entries may be
+ * streamed without waiting for answers. Each time that it goes back it begins an epoch, so that it does not go back
+ * again for refusals of what it had sent before.
+ */
+public final class FollowerProgress {
+    /** A follower has caught up if it has synced all that the leader had this many ticks ago. */
+    private static final int LAG_TICKS = 5;
+
+    private enum Mode {
+        PROBING,
+        STREAMING,
+        /** It lacks entries that the leader's log has dropped. */
+        SNAPSHOT
+    }
+
+    private record Unacknowledged(long lastIndex, int bytes) {}
+
+    private final int member;
+    private final LeaderState leader;
+    private final Log log;
+    private final ArrayDeque<Unacknowledged> packets = new ArrayDeque<>();
+    private final ArrayDeque<Long> recentLastIndexes = new ArrayDeque<>();
+    private Mode mode = Mode.PROBING;
+    private Readiness readiness = Readiness.UNKNOWN;
+    private int epoch;
+
+    /** Acknowledgments from before the last probe may be of a disk that has since been replaced. */
+    private int probeEpoch;
+
+    private long sentIndex;
+    private long syncedIndex;
+    private long unacknowledgedBytes;
+    private long silentTicks;
+    private long steadyTicks;
+    private int ticksToHeartbeat;
+
+    FollowerProgress(int member, LeaderState leader, Log log) {
+        this.member = member;
+        this.leader = leader;
+        this.log = log;
+        probe(log.lastIndex() - 1);
+    }
+
+    public int member() {
+        return member;
+    }
+
+    public int epoch() {
+        return epoch;
+    }
+
+    public long sentIndex() {
+        return sentIndex;
+    }
+
+    public long syncedIndex() {
+        return syncedIndex;
+    }
+
+    /** The index after which it needs the log. */
+    public long neededAfter() {
+        return mode == Mode.STREAMING ? syncedIndex : sentIndex;
+    }
+
+    public int packetsInFlight() {
+        return packets.size();
+    }
+
+    public long bytesInFlight() {
+        return unacknowledgedBytes;
+    }
+
+    public long silentTicks() {
+        return silentTicks;
+    }
+
+    public boolean isSilent() {
+        return silentTicks >= Timing.SILENCE_TICKS;
+    }
+
+    /** For how many ticks in a row it has been caught up. */
+    public long steadyTicks() {
+        return steadyTicks;
+    }
+
+    /** What it last said of itself. */
+    public Readiness readiness() {
+        return readiness;
+    }
+
+    public boolean canLead() {
+        return readiness.canLead() && mode == Mode.STREAMING && silentTicks < Timing.SILENCE_TICKS / 2;
+    }
+
+    /** Whether the caller must send it a snapshot, under the present epoch. */
+    public boolean needsSnapshot() {
+        return mode == Mode.SNAPSHOT;
+    }
+
+    /** Finds out again what it has, as after a snapshot has ended or failed. */
+    public void probeAgain() {
+        probe(sentIndex);
+    }
+
+    /** Whether {@link #sendEntries} has something to send. If the log has dropped that, it goes back to probing. */
+    public boolean hasEntriesToSend() {
+        if (mode == Mode.STREAMING && sentIndex < log.base().index()) {
+            probeAgain();
+        }
+        return mode == Mode.STREAMING && sentIndex < log.lastIndex();
+    }
+
+    /** Sends one packet of the next entries. It ends with the entry that brings it to the given size. */
+    public void sendEntries(int packetBytes) {
+        List<Entry> entries = new ArrayList<>();
+        int bytes = 0;
+        long endIndex = Math.min(log.lastIndex(), sentIndex + LeaderState.PENDING_ENTRIES);
+        for (long index = sentIndex + 1; index <= endIndex && bytes < packetBytes; index++) {
+            entries.add(log.entry(index));
+            bytes += Entry.OVERHEAD_BYTES + entries.getLast().length();
+        }
+        send(entries);
+        sentIndex += entries.size();
+        packets.add(new Unacknowledged(sentIndex, bytes));
+        unacknowledgedBytes += bytes;
+    }
+
+    void tick() {
+        silentTicks++;
+        recentLastIndexes.add(log.lastIndex());
+        long owedIndex =
+                recentLastIndexes.size() > LAG_TICKS ? recentLastIndexes.remove() : recentLastIndexes.getFirst();
+        if (mode == Mode.STREAMING && isSilent()) {
+            probe(syncedIndex);
+        } else if (--ticksToHeartbeat <= 0) {
+            send(List.of());
+        }
+        steadyTicks = mode == Mode.STREAMING && syncedIndex >= owedIndex ? steadyTicks + 1 : 0;
+    }
+
+    void heard() {
+        silentTicks = 0;
+    }
+
+    void receive(Appended appended) {
+        heard();
+        readiness = appended.readiness();
+        if (appended.epoch() < probeEpoch
+                || appended.matchedIndex() < log.base().index()) {
+            return;
+        }
+        sentIndex = mode == Mode.STREAMING ? Math.max(sentIndex, appended.matchedIndex()) : appended.matchedIndex();
+        mode = Mode.STREAMING;
+        syncedIndex = Math.max(syncedIndex, Math.min(appended.syncedIndex(), appended.matchedIndex()));
+        while (!packets.isEmpty() && packets.getFirst().lastIndex <= syncedIndex) {
+            unacknowledgedBytes -= packets.remove().bytes;
+        }
+    }
+
+    void receive(Mismatch mismatch) {
+        heard();
+        if (mismatch.epoch() != epoch || mode == Mode.SNAPSHOT) {
+            return;
+        }
+        long index = Math.min(mismatch.suggestedIndex(), log.lastIndex());
+        if (mode == Mode.STREAMING && index >= syncedIndex) {
+            // A packet was lost. A probe could be lost too, and would then hold up all the rest.
+            goBack(index);
+            return;
+        }
+        probe(index);
+        if (mismatch.index() <= log.base().index() && sentIndex < log.base().index()) {
+            mode = Mode.SNAPSHOT;
+        }
+    }
+
+    /** A follower that came back with an old disk has less than it once acknowledged. */
+    private void probe(long index) {
+        goBack(index);
+        mode = Mode.PROBING;
+        probeEpoch = epoch;
+        syncedIndex = Math.min(syncedIndex, index);
+        send(List.of());
+    }
+
+    private void goBack(long index) {
+        epoch = leader.nextEpoch();
+        sentIndex = index;
+        packets.clear();
+        unacknowledgedBytes = 0;
+    }
+
+    private void send(List<Entry> entries) {
+        leader.send(member, epoch, log.position(Math.max(sentIndex, log.base().index())), entries);
+        ticksToHeartbeat = Timing.HEARTBEAT_TICKS;
+    }
+}

@@ -1,0 +1,224 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.base.Encoder;
+import dev.vatline.log.raft.Message.Append;
+import dev.vatline.log.raft.Message.Appended;
+import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.raft.Message.TakeOver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's lead of one term: it appends entries, decides what has committed, and changes the members.
+ *
+ * <p>Members change one at a time, so any majority before a change meets any majority after it. A change takes effect
+ * when it is appended. It must wait until the last one has committed, and so has an entry of this term: otherwise it
+ * could compete with a change that an earlier leader left on another replica.
+ */
+public final class LeaderState {
+    /** The most entries that a leader should have uncommitted. */
+    public static final int PENDING_ENTRIES = 512;
+
+    private final int self;
+    private final int term;
+    private final Persistence disk;
+    private final Log log;
+    private final Peers peers;
+    private final long firstIndex;
+    private List<FollowerProgress> followers = List.of();
+    private List<Integer> guests = List.of();
+    private long commitIndex;
+    private long neededAfter;
+    private int lastEpoch;
+    private boolean hasEnded;
+
+    /** @param standIn one that had no vote and elected this replica, or {@link Raft#NOBODY} */
+    LeaderState(int self, Persistence disk, Peers peers, long commitIndex, int standIn) {
+        this.self = self;
+        this.term = disk.pledge().term();
+        this.disk = disk;
+        this.log = disk.log();
+        this.peers = peers;
+        this.commitIndex = commitIndex;
+        this.firstIndex = log.lastIndex() + 1;
+        append(Entry.Kind.TERM, new byte[0]);
+        if (standIn != Raft.NOBODY) {
+            append(log.members().withVoter(firstIndex + 1, standIn));
+        }
+        refreshFollowers();
+    }
+
+    public int term() {
+        return term;
+    }
+
+    /** The index of the term's own first entry. */
+    public long firstIndex() {
+        return firstIndex;
+    }
+
+    /** The other members and the guests, in order of their numbers. The list is replaced when they change. */
+    public List<FollowerProgress> followers() {
+        return followers;
+    }
+
+    public @Nullable FollowerProgress follower(int member) {
+        for (FollowerProgress follower : followers) {
+            if (follower.member() == member) {
+                return follower;
+            }
+        }
+        return null;
+    }
+
+    /** Names replicas that are sent the log even while they are not members. */
+    public void setGuests(List<Integer> replicas) {
+        guests = replicas;
+        refreshFollowers();
+    }
+
+    /** Sets the index after which followers are told to keep their logs, for the sake of others that are behind. */
+    public void setNeededAfter(long index) {
+        neededAfter = index;
+    }
+
+    /** Appends a batch, or a part of one. It is sent when the caller says: see {@link FollowerProgress#sendEntries}. */
+    public void propose(Entry.Kind kind, byte[] payload) {
+        require(kind == Entry.Kind.BATCH || kind == Entry.Kind.PART, "only batches can be proposed");
+        append(kind, payload);
+    }
+
+    public boolean mayChangeMembers() {
+        return commitIndex >= Math.max(firstIndex, log.members().index());
+    }
+
+    public void addLearner(int member) {
+        require(!log.members().all().contains(member), "a learner must be new");
+        change(log.members().withLearner(log.lastIndex() + 1, member));
+    }
+
+    public void promote(int member) {
+        require(log.members().learners().contains(member), "only a learner can be promoted");
+        change(log.members().withVoter(log.lastIndex() + 1, member));
+    }
+
+    public void remove(int member) {
+        require(member != self && log.members().all().contains(member), "only another member can be removed");
+        change(log.members().without(log.lastIndex() + 1, member));
+    }
+
+    /** Asks a voter to stand now, which it does if it has the whole log. This promises nothing, so it needs no sync. */
+    public void handOverTo(int member) {
+        peers.send(member, new TakeOver(term, log.last()));
+    }
+
+    long commitIndex() {
+        return commitIndex;
+    }
+
+    void tick() {
+        followers.forEach(FollowerProgress::tick);
+    }
+
+    boolean hearsMajority(int silenceTicks) {
+        return log.members().isMajority(member -> {
+            FollowerProgress follower = follower(member);
+            return follower == null || follower.silentTicks() < silenceTicks;
+        });
+    }
+
+    void excuse(int member) {
+        FollowerProgress follower = follower(member);
+        if (follower != null) {
+            follower.heard();
+        }
+    }
+
+    void receive(int member, Appended appended) {
+        FollowerProgress follower = follower(member);
+        if (follower != null && appended.matchedIndex() <= log.lastIndex()) {
+            follower.receive(appended);
+            advanceCommit();
+        }
+    }
+
+    void receive(int member, Mismatch mismatch) {
+        FollowerProgress follower = follower(member);
+        if (follower != null) {
+            follower.receive(mismatch);
+        }
+    }
+
+    /** Copies of an earlier term's entry prove nothing, so such entries commit only with one of this term. */
+    void advanceCommit() {
+        long index = log.members().majorityIndex(this::syncedIndexOf);
+        if (index >= firstIndex) {
+            commitIndex = Math.max(commitIndex, index);
+        }
+    }
+
+    /** Nothing is appended or sent after this: the log may soon hold another leader's entries. */
+    void end() {
+        hasEnded = true;
+    }
+
+    /** Epochs are counted for the whole term, since a member can leave and return within it. */
+    int nextEpoch() {
+        return ++lastEpoch;
+    }
+
+    /** A lone voter leads before its term is synced, and must not show that term to others until it is. */
+    void send(int member, int epoch, Position previous, List<Entry> entries) {
+        if (!hasEnded && disk.isPledgeSynced()) {
+            peers.send(member, new Append(term, epoch, previous, commitIndex, neededAfter, entries));
+        }
+    }
+
+    private long syncedIndexOf(int member) {
+        FollowerProgress follower = follower(member);
+        return follower == null ? disk.syncedIndex() : follower.syncedIndex();
+    }
+
+    private void change(Members members) {
+        require(mayChangeMembers(), "the last change of members, or this term's first entry, has not committed");
+        append(members);
+        refreshFollowers();
+        advanceCommit();
+    }
+
+    private void append(Members members) {
+        append(Entry.Kind.MEMBERS, members.encode(new Encoder()).finish());
+    }
+
+    private void append(Entry.Kind kind, byte[] payload) {
+        require(!hasEnded, "this replica no longer leads");
+        disk.append(new Entry(log.lastIndex() + 1, term, kind, payload));
+    }
+
+    /**
+     * A voter is not sent its own removal before that commits. It could then have the best log and yet be unable to
+     * stand.
+     */
+    private void refreshFollowers() {
+        TreeSet<Integer> replicas = new TreeSet<>(guests);
+        replicas.removeAll(log.membersAt(commitIndex).voters());
+        replicas.addAll(log.members().all());
+        replicas.remove(self);
+        List<FollowerProgress> next = new ArrayList<>();
+        for (int member : replicas) {
+            FollowerProgress known = follower(member);
+            next.add(known != null ? known : new FollowerProgress(member, this, log));
+        }
+        if (!next.equals(followers)) {
+            followers = List.copyOf(next);
+        }
+    }
+
+    private static void require(boolean condition, String rule) {
+        if (!condition) {
+            throw new IllegalStateException(rule);
+        }
+    }
+}

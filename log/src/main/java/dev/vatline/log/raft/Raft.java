@@ -1,0 +1,372 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.log.raft.Message.Append;
+import dev.vatline.log.raft.Message.Appended;
+import dev.vatline.log.raft.Message.Ballot;
+import dev.vatline.log.raft.Message.Canvass;
+import dev.vatline.log.raft.Message.Election;
+import dev.vatline.log.raft.Message.Mismatch;
+import dev.vatline.log.raft.Message.Readiness;
+import dev.vatline.log.raft.Message.Round;
+import dev.vatline.log.raft.Message.TakeOver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's part in Raft: its term, its role, and the elections that change them. {@link LeaderState} and {@link
+ * FollowerState} do the work of each role.
+ *
+ * <p>A candidate first polls the voters, which changes nobody's term. A replica that still hears a leader supports no
+ * candidate, unless that leader asked for the election. So one member's trouble cannot depose a leader that serves the
+ * others. Whatever is said in an election is sent only after the sender's log and pledge are synced.
+ */
+public final class Raft {
+    public static final int NOBODY = -1;
+
+    /** A round of an election in which this replica is the candidate, and who has supported it so far. */
+    private record Campaign(Round round, List<Integer> supporters) {
+        boolean isPoll() {
+            return round == Round.POLL;
+        }
+    }
+
+    private record Poll(int member, Canvass canvass) {}
+
+    private final int self;
+    private final Persistence disk;
+    private final Log log;
+    private final Peers peers;
+    private final ElectionRules rules;
+    private final RandomGenerator random;
+    private final Patience patience = new Patience();
+
+    private int leader = NOBODY;
+    private long commitIndex;
+    private @Nullable LeaderState leading;
+    private @Nullable FollowerState following;
+    private @Nullable Campaign campaign;
+
+    /** Ticks until this replica gives up on its leader or, if it has none, polls. */
+    private int ticksLeft;
+
+    /** A poll that came while there was still a leader. If that leader is lost, it is answered again. */
+    private @Nullable Poll earlyPoll;
+
+    private boolean hasYielded;
+
+    public Raft(int self, Persistence disk, Peers peers, ElectionRules rules, RandomGenerator random) {
+        this.self = self;
+        this.disk = disk;
+        this.log = disk.log();
+        this.peers = peers;
+        this.rules = rules;
+        this.random = random;
+        this.commitIndex = disk.commitIndex();
+    }
+
+    /** A favorite, or a lone voter, stands at once. The others wait for a moment. */
+    public void start(boolean isFavorite) {
+        if (isFavorite || log.members().majority() == 1) {
+            poll();
+        } else {
+            awaitElection();
+        }
+    }
+
+    public int term() {
+        return disk.pledge().term();
+    }
+
+    /** Who leads this term, as far as this replica knows and can still hear, or {@link #NOBODY}. */
+    public int leader() {
+        return leader;
+    }
+
+    /** What a majority has synced. This replica itself may not have yet. */
+    public long commitIndex() {
+        return leading == null ? commitIndex : leading.commitIndex();
+    }
+
+    /** The same object for as long as this replica leads one term, and otherwise null. */
+    public @Nullable LeaderState leading() {
+        return leading;
+    }
+
+    /** For how many ticks a peer may now be silent before it is taken to have failed. */
+    public int silenceTicks() {
+        return patience.stretch(Timing.SILENCE_TICKS);
+    }
+
+    public void tick() {
+        patience.tick();
+        if (leading != null) {
+            leading.tick();
+            if (!leading.hearsMajority(silenceTicks())) {
+                loseLeader();
+            }
+            return;
+        }
+        if (following != null) {
+            following.tick();
+        }
+        if (--ticksLeft > 0) {
+            return;
+        }
+        Poll early = earlyPoll;
+        loseLeader();
+        if (early != null && wouldSupport(early.canvass)) {
+            answerPoll(early.member, early.canvass);
+        } else {
+            poll();
+        }
+    }
+
+    /** Says that more of the log has been synced. */
+    public void synced() {
+        if (leading != null) {
+            leading.advanceCommit();
+        }
+    }
+
+    /** Gives up on the leader at the next tick, unless it is heard from first. */
+    public void suspectLeader() {
+        if (leader != NOBODY) {
+            ticksLeft = 0;
+        }
+    }
+
+    /** Says that a member is alive, though its messages are late. Its silence is counted from now. */
+    public void excuse(int member) {
+        if (leading != null) {
+            leading.excuse(member);
+        } else if (member == leader) {
+            heardLeader();
+        }
+    }
+
+    /**
+     * Takes entries or a heartbeat. The answer, unless it is a refusal, waits for {@link #acknowledge}.
+     *
+     * @throws DivergedException and the log is unchanged
+     */
+    public void receive(int member, Append append) {
+        if (append.term() < term()) {
+            // The sender may lead again by now. No follower has epoch zero, so it learns nothing but the term.
+            peers.send(member, new Mismatch(term(), 0, append.previous().index(), commitIndex()));
+            return;
+        }
+        learnTerm(append.term());
+        if (leading != null) {
+            // Two leaders of one term: an operator has overridden both sides of a partition.
+            loseLeader();
+        }
+        leader = member;
+        campaign = null;
+        heardLeader();
+        if (following == null) {
+            following = new FollowerState(member, disk, peers);
+        }
+        commitIndex = following.receive(append, commitIndex);
+    }
+
+    /**
+     * Tells the leader what has been synced, if that is news or an answer is due.
+     *
+     * @param hasRoom if not, nothing more is acknowledged, which slows the leader down
+     */
+    public void acknowledge(boolean hasRoom, Supplier<Readiness> readiness) {
+        if (following != null) {
+            following.acknowledge(hasRoom, readiness);
+        }
+    }
+
+    public void receive(int member, Appended appended) {
+        if (leading != null && appended.term() == term()) {
+            leading.receive(member, appended);
+        }
+    }
+
+    public void receive(int member, Mismatch mismatch) {
+        learnTerm(mismatch.term());
+        if (leading != null && mismatch.term() == term()) {
+            leading.receive(member, mismatch);
+        }
+    }
+
+    public void receive(int member, Election message) {
+        rules.heard(member, message);
+        switch (message) {
+            case Canvass canvass when canvass.round() == Round.POLL -> answerPoll(member, canvass);
+            case Canvass canvass -> answerVote(member, canvass);
+            case Ballot ballot -> count(member, ballot);
+            case TakeOver(int term, Position last) -> {
+                if (term == term() && last.equals(log.last()) && mayStand()) {
+                    stand(Round.HANDOVER);
+                }
+            }
+        }
+    }
+
+    public boolean mayStand() {
+        return log.members().voters().contains(self) && rules.mayStand();
+    }
+
+    private void poll() {
+        if (mayStand()) {
+            awaitElection();
+            canvass(Round.POLL, term() + 1);
+        } else {
+            ticksLeft = 0;
+        }
+    }
+
+    private void stand(Round round) {
+        if (round == Round.VOTE) {
+            patience.electionBegan();
+        }
+        learnTerm(term() + 1);
+        voteFor(self);
+        canvass(round, term());
+    }
+
+    private void canvass(Round round, int term) {
+        campaign = new Campaign(round, new ArrayList<>(List.of(self)));
+        Canvass canvass = new Canvass(term, round, log.last());
+        Stream.concat(log.members().voters().stream(), rules.standIns().stream())
+                .filter(member -> member != self)
+                .forEach(member -> sendAfterSync(member, canvass));
+        tally(campaign);
+    }
+
+    private void answerPoll(int member, Canvass canvass) {
+        boolean isGranted = !hasLiveLeader() && wouldSupport(canvass);
+        if (isGranted) {
+            yieldTo(member, canvass);
+        } else if (leader != NOBODY) {
+            earlyPoll = new Poll(member, canvass);
+        }
+        sendAfterSync(member, new Ballot(isGranted ? canvass.term() : term(), true, isGranted));
+    }
+
+    /**
+     * Two replicas that both won their polls would split the vote. So one that supports a poll puts off its own, and of
+     * two whose polls cross, the one with the lesser log or else the higher number. It does so once for each leader or
+     * term that is lost, since the other may be unable to hear its answers.
+     */
+    private void yieldTo(int member, Canvass canvass) {
+        boolean isOutranked = log.last().isBehind(canvass.last()) || member < self;
+        if (!hasYielded && (campaign == null || (campaign.isPoll() && isOutranked))) {
+            hasYielded = true;
+            loseLeader();
+        }
+    }
+
+    private void answerVote(int member, Canvass canvass) {
+        if (canvass.round() == Round.HANDOVER) {
+            learnTerm(canvass.term());
+        } else if (canvass.term() > term() && !hasLiveLeader()) {
+            patience.electionBegan();
+            learnTerm(canvass.term());
+        }
+        int vote = disk.pledge().vote();
+        boolean isGranted = canvass.term() == term() && (vote == NOBODY || vote == member) && mayBack(canvass.last());
+        if (isGranted) {
+            voteFor(member);
+        }
+        sendAfterSync(member, new Ballot(term(), false, isGranted));
+    }
+
+    private void count(int member, Ballot ballot) {
+        if (!ballot.isGranted()) {
+            learnTerm(ballot.term());
+        }
+        if (campaign == null) {
+            return;
+        }
+        int term = campaign.isPoll() ? term() + 1 : term();
+        if (ballot.isGranted() && ballot.isPoll() == campaign.isPoll() && ballot.term() == term) {
+            campaign.supporters.add(member);
+        }
+        tally(campaign);
+    }
+
+    private void tally(Campaign current) {
+        Members members = log.members();
+        boolean hasMajority = members.isMajority(current.supporters::contains);
+        int standIn = rules.standIns().stream()
+                .filter(current.supporters::contains)
+                .findFirst()
+                .orElse(NOBODY);
+        if ((!hasMajority && standIn == NOBODY) || !rules.mayWin(current.isPoll()) || !mayStand()) {
+            return;
+        }
+        if (current.isPoll()) {
+            stand(Round.VOTE);
+        } else {
+            campaign = null;
+            leader = self;
+            leading = new LeaderState(self, disk, peers, commitIndex, hasMajority ? NOBODY : standIn);
+        }
+    }
+
+    private boolean wouldSupport(Canvass poll) {
+        return poll.term() > term() && mayBack(poll.last());
+    }
+
+    private boolean mayBack(Position last) {
+        return !last.isBehind(log.last()) && rules.mayBack(last);
+    }
+
+    private boolean hasLiveLeader() {
+        return leading != null || (leader != NOBODY && ticksLeft > 0);
+    }
+
+    private void heardLeader() {
+        ticksLeft = silenceTicks();
+        earlyPoll = null;
+        hasYielded = false;
+    }
+
+    private void learnTerm(int term) {
+        if (term > term()) {
+            disk.setPledge(new Pledge(term, NOBODY, disk.pledge().isImpaired()));
+            following = null;
+            hasYielded = false;
+            loseLeader();
+        }
+    }
+
+    private void voteFor(int member) {
+        disk.setPledge(new Pledge(term(), member, disk.pledge().isImpaired()));
+        if (leader == NOBODY) {
+            campaign = null;
+            awaitElection();
+        }
+    }
+
+    private void loseLeader() {
+        commitIndex = commitIndex();
+        if (leading != null) {
+            leading.end();
+            leading = null;
+        }
+        leader = NOBODY;
+        campaign = null;
+        earlyPoll = null;
+        awaitElection();
+    }
+
+    /** An election takes syncs in turn, and would never end if it timed out before them. */
+    private void awaitElection() {
+        int diskTicks = Math.toIntExact(3 * disk.writeNanos() / Timing.TICK_NANOS);
+        ticksLeft = diskTicks + patience.stretch(Timing.RETRY_TICKS + random.nextInt(Timing.RETRY_TICKS));
+    }
+
+    private void sendAfterSync(int member, Election message) {
+        disk.afterSync(() -> peers.send(member, message));
+    }
+}

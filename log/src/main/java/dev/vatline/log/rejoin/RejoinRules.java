@@ -1,0 +1,81 @@
+package dev.vatline.log.rejoin;
+
+import dev.vatline.log.raft.ElectionRules;
+import dev.vatline.log.raft.Message.Election;
+import dev.vatline.log.raft.Persistence;
+import dev.vatline.log.raft.Position;
+import java.util.List;
+
+/** What forgetful disks add to the rules of elections: the {@link VoteFloor}, and the {@link FirstElection}. */
+public final class RejoinRules implements ElectionRules {
+    private final int self;
+    private final Persistence disk;
+    private final VoteFloor floor;
+    private final DesiredMembers desired;
+    private final FirstElection firstElection = new FirstElection();
+
+    public RejoinRules(int self, Persistence disk, VoteFloor floor, DesiredMembers desired) {
+        this.self = self;
+        this.disk = disk;
+        this.floor = floor;
+        this.desired = desired;
+    }
+
+    @Override
+    public void heard(int member, Election message) {
+        firstElection.heard(member, message);
+    }
+
+    @Override
+    public boolean mayStand() {
+        return mayBack(disk.log().last()) && !desired.isRetiring();
+    }
+
+    @Override
+    public boolean mayBack(Position last) {
+        return !floor.isAbove(last);
+    }
+
+    /** A term shows that every founder has joined, so from then on only the vote waits for them. */
+    @Override
+    public boolean mayWin(boolean isPoll) {
+        return (isPoll && disk.pledge().term() > 0) || absentFounders().isEmpty();
+    }
+
+    @Override
+    public List<Integer> standIns() {
+        return floor.allowsStandIns() ? possibleStandIns() : List.of();
+    }
+
+    /** The founders without whom this replica cannot win the group's first election. */
+    public List<Integer> absentFounders() {
+        Position last = disk.log().last();
+        if (last.term() > 0 || floor.isAbove(last) || floor.wasRemoved() || !voters().contains(self)) {
+            return List.of();
+        }
+        return firstElection.absent(otherVoters(), disk.pledge().term());
+    }
+
+    /** The other voter of two, if an override would let a replica that has no vote stand in for it. */
+    public List<Integer> irreplaceableVoter() {
+        return floor.allowsStandIns() || possibleStandIns().isEmpty() ? List.of() : otherVoters();
+    }
+
+    private List<Integer> possibleStandIns() {
+        List<Integer> voters = voters();
+        if (voters.size() != 2 || !voters.contains(self) || desired.members().size() <= 2) {
+            return List.of();
+        }
+        return desired.members().stream()
+                .filter(member -> !voters.contains(member))
+                .toList();
+    }
+
+    private List<Integer> otherVoters() {
+        return voters().stream().filter(member -> member != self).toList();
+    }
+
+    private List<Integer> voters() {
+        return disk.log().members().voters();
+    }
+}
