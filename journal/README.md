@@ -38,6 +38,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
 | [Funnels](funnels.md) | One popular account among 600 machines |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
+| [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
 | [Backup](backup.md) | One consistent cut across all kernels |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
@@ -54,6 +55,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Revocation](revocation.md) | What a node that is cut off does with a revoked token |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
 | [Client](client.md) | Naming results, and noticing a silent node |
+| [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |
 

@@ -59,7 +59,7 @@ public final class ClockComparison {
     private boolean isOwnWrong;
     private boolean isStopped;
 
-    /** @param whenKnown runs when kernels that were waiting for the time may be able to start */
+    /** It runs {@code whenKnown} when kernels that were waiting for the time may be able to start. */
     public ClockComparison(Loop loop, Self self, Channels channels, ClusterTime time, Runnable whenKnown) {
         this.loop = loop;
         this.self = self;

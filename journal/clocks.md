@@ -1,0 +1,62 @@
+# Clocks
+
+**Problem.** A kernel's time was the greater of its last value and its leader's wall clock. With one leader two days ahead for three
+seconds, a key expired and an invoice was paid twice, a one-hour timer fired after 1.1 s, and `now()` stayed 48 hours ahead while
+`status` said healthy. The old code had thought about a clock that goes back, and had trusted every step forward.
+
+Every use of a wall clock was then listed. Only `KernelDriver` passed one into anything that decides. Tokens have no dates. The map's
+liveness, backups' timeouts, the gateway and the client use steady clocks. Spans and a backup's manifest carry a date as a label. TLS checks
+certificates' dates, so a clock that is wrong by years makes its node refuse connections, which costs time and no answer.
+
+## Why it was missed
+
+- The simulator had a clock fault, but of one minute at most. The shortest thing that expires is a session, after ten minutes.
+- The oracle judged a timer by the vat's own time. A timer that fires because that time has jumped is punctual by that measure. No
+  rule knew the true time.
+- The test kit passed days by jumping the wall clocks. So following a jump was something that the tests relied on.
+
+Now `Fault.WRONG_CLOCK` makes one node's clock wrong by 10 s to 14 years, and half the time kills a node at that moment. Each turn records
+the true time, and the rule `TIME` compares the two. Keys, sessions and timers all go by that one value, so one rule covers them.
+`WrongClockTest` puts the leader's wall clock back, in a copy of the code, and demands that the random runs notice. `World.skip` now
+moves a third clock, `Loop.elapsedMillis`, so a test can skip a day while a region is cut off, and needs no majority for it.
+
+## Options
+
+These were weighed by argument. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Elapsed time only, from the last committed value | An idle kernel commits nothing, and an outage has no elapsed time. Time would fall behind for good. |
+| Limit how fast time may advance | A wrong clock still wins if it lasts, and after a real outage timers would be late for as long again. |
+| Clocks in Raft's heartbeats | Nothing for a kernel with one replica. A new leader would need a round first. It ties the log to time. |
+| The map's leader tells the time | Calls must go on while it is down, also after a restart. |
+| Serve from the stored time until clocks agree | The jump to the true time then expires whatever was set meanwhile. An idle kernel's stored time can be days old. |
+| **Each node compares clocks with the nodes that it shares a group with** | Chosen. |
+
+A node that can win an election reaches a majority of that group, so it can also learn the time. The peers are two to about six with one
+kernel a node, whatever the cluster's size, and each costs one question in ten seconds. A kernel's step reads a volatile offset in place
+of the wall clock.
+
+## What needed care
+
+- **Readings are counted only within one round.** If the latest reading of each peer were kept, two clocks that were wrong one after the
+  other would make a majority. An operator who repeats a mistake on each machine in turn does just that.
+- **A reading is a range**, from the question to the answer. The node uses its own clock if that lies in the majority's range, since it is
+  exact, and otherwise the range's start, so that nothing is early. A time that is inside the range is left alone.
+- **One node dead, and the other restarted with a wrong clock.** Two clocks disagree, and neither can be preferred. But the peer that kept
+  running has a time that a majority once backed, so answers carry that too.
+- **The same after a blackout** has no such witness. Taking the earlier clock is right if the wrong one is ahead. If it is behind, `now()` is
+  silently stale, and keys that are set then expire early. So replicated kernels wait, and `status` says why. It takes three faults at
+  once, and setting a clock ends it. With one replica a node is meant to run alone, so it takes the earlier clock.
+- **A single node** cannot tell a jump from a laptop that has slept. It believes one that has lasted 30 s.
+
+## A kernel that is already ahead
+
+Setting its time back would break the promise that `now()` never goes back, and would delay every pending alarm by the whole error,
+also the millisecond ones that pace links. Running at full speed would leave it wrong for ever. So it keeps the old rule of half speed:
+48 hours are gone after four days, during which timers take twice as long. What is new is that it is reported. It is a note in `status`
+and not a problem, because an operator can do nothing about it, and a rolling restart that waits for exit code 0 would stall for days.
+
+## Left open
+
+A machine whose steady clock stops too, such as a suspended VM, is behind until its next round, which is ten seconds at most.
