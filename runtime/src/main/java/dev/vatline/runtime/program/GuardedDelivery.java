@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * whatever the program makes of it, the kernel gets it back and is opened again from its last commit.
  */
 public final class GuardedDelivery implements Delivery {
+    /** A turn that has hardly begun is deep only inside nested static data. That can fail a process's kernel once. */
+    private static volatile boolean hasOverflowedInKernel;
+
     private final Delivery kernel;
     private @Nullable Throwable failure;
 
@@ -24,8 +27,9 @@ public final class GuardedDelivery implements Delivery {
     }
 
     public static Programs around(Programs programs) {
-        // Its class must not be initialized by a turn that has used up the stack.
+        // These classes must not be initialized by a turn that has used up the stack.
         Headroom.require();
+        var _ = Meter.current();
         return delivery -> new GuardedDelivery(delivery).run(programs);
     }
 
@@ -111,7 +115,9 @@ public final class GuardedDelivery implements Delivery {
     /** Unmetered code would catch a plain overflow, and a test would then pass where a node undoes the turn. */
     private static void requireHeadroom() {
         try {
-            Headroom.require();
+            if (hasOverflowedInKernel || !Meter.current().isShallow()) {
+                Headroom.require();
+            }
         } catch (StackOverflowError _) {
             throw new Meter.TurnAborted(Meter.OVERFLOW);
         }
@@ -123,6 +129,9 @@ public final class GuardedDelivery implements Delivery {
             return reading.get();
         } catch (RuntimeException | Error error) {
             failure = error;
+            if (error instanceof StackOverflowError) {
+                hasOverflowedInKernel = true;
+            }
             throw error;
         }
     }

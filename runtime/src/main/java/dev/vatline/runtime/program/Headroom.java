@@ -14,7 +14,8 @@ import java.lang.invoke.MethodHandles;
  * Makes a stack overflow happen early, at a place where it changes nothing, and not inside the code that comes next.
  *
  * <p>Java cannot ask how much stack is left, so this calls an empty method with a very large frame. Compiled code needs
- * no such frame, but the JVM still touches each page of it first, since it may have to go back to interpreting.
+ * no such frame, but the JVM still touches each page of it first, since it may have to go back to interpreting. That
+ * takes as long as about fifty metered calls.
  */
 final class Headroom {
     /** Several times what a read from disk, or the loading of a class or a locale, needs in the interpreter. */
@@ -25,6 +26,26 @@ final class Headroom {
 
     private static final ClassDesc PROBE_CLASS = ClassDesc.of(Headroom.class.getName() + "Probe");
     private static final Runnable PROBE = defineProbe();
+
+    /** The depth at which one thread's turn last asked for headroom, for the methods that did so lately. */
+    static final class Probes {
+        private static final int SLOTS = 256;
+
+        private final long[] turnsAndMethods = new long[SLOTS];
+        private final int[] depths = new int[SLOTS];
+
+        /** Notes a method's depth, and returns whether it is its greatest in this turn. */
+        boolean isNew(long turn, int method, int depth) {
+            int slot = method & (SLOTS - 1);
+            long key = (turn << Integer.SIZE) + method;
+            if (turnsAndMethods[slot] == key && depth <= depths[slot]) {
+                return false;
+            }
+            turnsAndMethods[slot] = key;
+            depths[slot] = depth;
+            return true;
+        }
+    }
 
     private Headroom() {}
 

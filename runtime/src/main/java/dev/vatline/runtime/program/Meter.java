@@ -34,6 +34,8 @@ public final class Meter {
 
     private static final int SMALL_CALL_BYTES = 4096;
 
+    private static final int SHALLOW_STEPS = 128;
+
     private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::new);
 
     /** Ends a turn that passed a limit. */
@@ -72,6 +74,7 @@ public final class Meter {
 
     private int untilCheck;
     private int depth;
+    private final Headroom.Probes probes = new Headroom.Probes();
     private boolean isHurried;
     private @Nullable TurnAborted aborted;
 
@@ -162,10 +165,23 @@ public final class Meter {
         return depth;
     }
 
-    /** Starts a method that calls the JDK or the runtime. An overflow in there could break a class or a cache for good. */
-    public int enterWithHeadroom() {
-        Headroom.require();
-        return enter();
+    /**
+     * Starts a method that calls the JDK or the runtime, where an overflow could break a class or a call site for good.
+     * Headroom is costly, so a method that a turn calls again asks for it only if it is nested deeper.
+     *
+     * @param method a number that few other methods have
+     */
+    public int enterWithHeadroom(int method) {
+        int entered = enter();
+        if (!isShallow() && probes.isNew(turn, method, entered)) {
+            Headroom.require();
+        }
+        return entered;
+    }
+
+    /** Whether a turn runs that has done too little to have nested many calls, or to have had the JDK nest them. */
+    boolean isShallow() {
+        return stepsAtCheck - untilCheck < SHALLOW_STEPS && isRunning(turn);
     }
 
     public void leave(int methodDepth) {

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Rewrites one method to call the {@link Meter}: on entry and return, before each backward jump, in each exception
@@ -32,6 +33,8 @@ final class Metering implements CodeTransform {
     private static final ClassDesc RECORD_METHODS = ClassDesc.of("java.lang.runtime.ObjectMethods");
 
     private static final ClassDesc CONCATENATIONS = ClassDesc.of("java.lang.invoke.StringConcatFactory");
+
+    private static final AtomicInteger METHODS = new AtomicInteger();
 
     private final CodeAttribute code;
     private final boolean isTrusted;
@@ -106,14 +109,14 @@ final class Metering implements CodeTransform {
         meterSlot = out.allocateLocal(TypeKind.REFERENCE);
         depthSlot = out.allocateLocal(TypeKind.INT);
         code.elementStream().filter(LineNumber.class::isInstance).limit(1).forEach(out::with);
-        out.invokestatic(METER, "current", MethodTypeDesc.of(METER))
-                .dup()
-                .astore(meterSlot)
-                .invokevirtual(
-                        METER,
-                        code.elementStream().anyMatch(Metering::leavesProgram) ? "enterWithHeadroom" : "enter",
-                        MethodTypeDesc.of(CD_int))
-                .istore(depthSlot);
+        out.invokestatic(METER, "current", MethodTypeDesc.of(METER)).dup().astore(meterSlot);
+        if (code.elementStream().anyMatch(Metering::leavesProgram)) {
+            out.loadConstant(METHODS.incrementAndGet())
+                    .invokevirtual(METER, "enterWithHeadroom", MethodTypeDesc.of(CD_int, CD_int));
+        } else {
+            out.invokevirtual(METER, "enter", MethodTypeDesc.of(CD_int));
+        }
+        out.istore(depthSlot);
     }
 
     @Override
