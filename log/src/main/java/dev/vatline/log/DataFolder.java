@@ -1,5 +1,8 @@
 package dev.vatline.log;
 
+import dev.vatline.log.store.DamageException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.inject.SlowDisk;
@@ -15,6 +18,7 @@ import java.util.Set;
 
 /** A node's folder on a real disk, locked against other processes and marked with whose it is. */
 public final class DataFolder implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataFolder.class);
     private static final String OWNER_FILE = "owner";
 
     /** Closing any channel of a file drops the process's lock on it, so a second one must never be opened. */
@@ -24,26 +28,24 @@ public final class DataFolder implements AutoCloseable {
     private final FileChannel lock;
     private final Storage storage;
 
-    private DataFolder(RealDisk disk, FileChannel lock) {
+    private DataFolder(RealDisk disk, RocksCheckpoints checkpoints, FileChannel lock) {
         this.path = disk.path();
         this.lock = lock;
-        RocksCheckpoints checkpoints = new RocksCheckpoints(path);
-        // RocksDB opens its own files, so it needs the real folder beneath an injected one.
-        this.storage = new Storage(
-                SlowDisk.ifInjected(disk),
-                folder -> checkpoints.open(folder instanceof SlowDisk slow ? slow.disk() : folder));
+        this.storage = new Storage(SlowDisk.ifInjected(disk), checkpoints);
     }
 
     /**
-     * Locks the folder, and makes it if it is absent.
+     * Locks the folder, makes it if it is absent, and tries all that a replica will need of it.
      *
      * @param cluster what tells this cluster from any other
-     * @throws IllegalStateException if another process has the folder, or it belongs to another cluster or node
+     * @throws IllegalStateException if another process has the folder, it belongs to another cluster or node, or it
+     *     cannot hold checkpoints
      */
     public static DataFolder open(Path path, String cluster, String node) {
-        DataFolder folder = lock(path);
+        DataFolder folder = lock(path, new RocksCheckpoints());
         try {
             folder.claim("node " + node + " of cluster " + cluster);
+            folder.tryOut();
             return folder;
         } catch (RuntimeException e) {
             folder.close();
@@ -66,7 +68,7 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static DataFolder lock(Path given) {
+    private static DataFolder lock(Path given, RocksCheckpoints checkpoints) {
         try {
             Path path = RealDisk.at(given).path().toRealPath();
             FileChannel channel = FileChannel.open(
@@ -76,7 +78,7 @@ public final class DataFolder implements AutoCloseable {
                 throw inUse(path);
             }
             OPEN_HERE.add(path);
-            return new DataFolder(new RealDisk(path), channel);
+            return new DataFolder(new RealDisk(path), checkpoints, channel);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot lock the data folder " + given + ": " + e, e);
         }
@@ -91,6 +93,20 @@ public final class DataFolder implements AutoCloseable {
 
     private static IllegalStateException inUse(Path path) {
         return new IllegalStateException("the data folder " + path + " is in use by another node");
+    }
+
+    /** A node that has replicas starts all the same. Its disk may only be full, and they go on when it has room. */
+    private void tryOut() {
+        try {
+            storage.deleteLeftovers();
+            storage.tryCheckpoint();
+        } catch (UncheckedIOException | DamageException e) {
+            String problem = "the data folder " + path + " cannot hold a checkpoint: " + e.getMessage();
+            if (storage.groups().isEmpty()) {
+                throw new IllegalStateException(problem, e);
+            }
+            LOGGER.error("Starting, although {}", problem);
+        }
     }
 
     /** A mark that is damaged is written anew, so that one bad sector does not keep the replicas from their repair. */

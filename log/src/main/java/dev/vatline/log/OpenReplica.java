@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class OpenReplica implements Replica {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long REREAD_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long HAND_OVER_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int LONE_TICKS = 10;
 
@@ -47,11 +48,11 @@ final class OpenReplica implements Replica {
     private final Storage storage;
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
     private final LoneVoterCheck solitude;
+    private final DiskTrouble trouble;
     private VoteFloor floor = new VoteFloor();
     private Scope scope;
     private Phase phase = new Busy(Role.OPENING, "");
 
-    private String checkpointDamage = "";
     private String lastProblem = "";
     private @Nullable Memory memory;
     private @Nullable Stashed stashed;
@@ -62,6 +63,7 @@ final class OpenReplica implements Replica {
         this.loop = loop;
         this.storage = storage;
         this.solitude = new LoneVoterCheck(context.self());
+        this.trouble = new DiskTrouble(storage, context.identity(), context.tuning());
         this.scope = new Scope(loop, this::failed);
         recover(() -> {});
     }
@@ -171,6 +173,7 @@ final class OpenReplica implements Replica {
                     group(),
                     waiting.gate().problem());
             floor.remove();
+            waiting.recovery().keepDamage();
             pass(waiting);
             return true;
         }
@@ -224,18 +227,18 @@ final class OpenReplica implements Replica {
     /** @param first blocking work to do before the folder is read */
     private void recover(Runnable first) {
         Scope current = scope;
-        String damage = checkpointDamage;
         current.compute(
                 () -> {
                     first.run();
-                    return new Recovery(current, storage, context.identity(), damage);
+                    return trouble.recover(current);
                 },
                 this::recovered);
     }
 
     private void recovered(Recovery recovery) {
         if (!recovery.damage().isEmpty()) {
-            LOGGER.warn("The replica of group {} is damaged: {}", group(), recovery.damage());
+            warnOnce("is damaged", recovery.damage());
+            scope.schedule(REREAD_NANOS, this::rereadIfWaiting);
         } else if (memory != null && !recovery.files().log().last().isBehind(memory.synced)) {
             join(recovery, memory.pledge);
             return;
@@ -245,6 +248,13 @@ final class OpenReplica implements Replica {
                 recovery,
                 new RejoinCheck(context.self(), recovery.answer(context.random().nextLong()), context.peers()));
         tick();
+    }
+
+    /** Reads that failed may work again, or an operator may have put the files right. */
+    private void rereadIfWaiting() {
+        if (phase instanceof Waiting waiting) {
+            restart(new Busy(Role.WAITING, waiting.status().problem()), 0, () -> {});
+        }
     }
 
     private void pass(Waiting waiting) {
@@ -259,7 +269,7 @@ final class OpenReplica implements Replica {
         phase = new Busy(Role.OPENING, "");
         long salt = context.random().nextLong();
         scope.offload(() -> recovery.adopt(pledge, salt), () -> {
-            checkpointDamage = "";
+            trouble.clear();
             Member member = new Member(context, scope, recovery, floor, this::install);
             phase = new Serving(member);
             member.start();
@@ -281,7 +291,7 @@ final class OpenReplica implements Replica {
 
     /** As with any damage, the files stay until the gate has shown that another member has the group. */
     private void startOver() {
-        checkpointDamage = "it is an old copy of a group that has moved since";
+        trouble.distrustCheckpoint("it is an old copy of a group that has moved since");
         floor = new VoteFloor();
         restart(new Busy(Role.OPENING, ""), 0, () -> {});
     }
@@ -304,15 +314,14 @@ final class OpenReplica implements Replica {
             return;
         }
         String problem = String.valueOf(failure.getMessage());
+        warnOnce("has stopped, and will try again", problem);
+        restart(new Busy(Role.FAILED, problem), trouble.add(failure) ? RETRY_NANOS : 0, () -> {});
+    }
+
+    private void warnOnce(String what, String problem) {
         if (!problem.equals(lastProblem)) {
-            LOGGER.warn("The replica of group {} has stopped, and will try again: {}", group(), problem);
+            LOGGER.warn("The replica of group {} {}: {}", group(), what, problem);
             lastProblem = problem;
-        }
-        if (failure instanceof DamageException && phase instanceof Serving) {
-            checkpointDamage = problem;
-            restart(new Busy(Role.FAILED, problem), 0, () -> {});
-        } else {
-            restart(new Busy(Role.FAILED, problem), RETRY_NANOS, () -> storage.requireRoom(group(), context.tuning()));
         }
     }
 

@@ -1,5 +1,11 @@
 package dev.vatline.log;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.List;
+import dev.vatline.log.store.Drafts;
+import dev.vatline.log.store.Checkpoints;
+import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Log;
@@ -14,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica found in its folder: a checkpoint, and as much of the log after it as is intact. Nothing that is
- * damaged is thrown away before {@link #adopt}, which comes only once the gate has shown that others have it.
+ * damaged is changed before {@link #adopt}, which comes only once the gate has shown that others have it. The checkpoint is
+ * not even opened until then, because opening it deletes the tables that it does not know of.
  */
 final class Recovery {
     static final String CHECKPOINT_PREFIX = "checkpoint-";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
     private final Scope scope;
     private final Storage storage;
@@ -28,18 +37,20 @@ final class Recovery {
     private Mark mark;
     private LogFiles files;
     private String checkpointDamage;
+    private boolean hasUnlistedTables;
+    private boolean keepsDamage;
 
     /**
      * Reads the folder. Blocks.
      *
      * @param checkpointDamage damage that was met while the checkpoint was in use, or empty
+     * @param hasFailedRead whether a read has failed, so that all of the checkpoint must be read to see if one still does
      */
-    Recovery(Scope scope, Storage storage, Replica.Identity identity, String checkpointDamage) {
+    Recovery(Scope scope, Storage storage, Replica.Identity identity, String checkpointDamage, boolean hasFailedRead) {
         this.scope = scope;
         this.storage = storage;
-
         this.checkpointDamage = checkpointDamage;
-        this.folder = storage.disk().folder(Storage.folderOf(identity.group()));
+        this.folder = storage.folder(identity.group());
         this.mark = Mark.origin(identity.founders());
         // A process that was killed may have left names that are not durable yet.
         storage.disk().sync();
@@ -47,22 +58,47 @@ final class Recovery {
         generation = LogFiles.generation(folder);
         if (generation == 0 && highestGeneration() > 0) {
             this.checkpointDamage = "there is a checkpoint, but no log";
+        } else if (generation == 0 && LogFiles.hasBegun(folder)) {
+            this.checkpointDamage = "the log's files are missing";
         }
-        if (this.checkpointDamage.isEmpty() && folder.list().contains(CHECKPOINT_PREFIX + generation)) {
-            readCheckpoint();
+        if (this.checkpointDamage.isEmpty() && hasCheckpoint()) {
+            inspectCheckpoint(hasFailedRead);
         }
         files = new LogFiles(scope, folder, identity.group(), mark.position(), mark.members());
         if (generation > 0 && this.checkpointDamage.isEmpty()) {
             files.read(generation);
-        } else {
+            if (hasUnlistedTables && files.isDetached()) {
+                this.checkpointDamage = "the checkpoint's list of tables has lost its end, and no log follows the rest";
+                mark = Mark.origin(identity.founders());
+                files = new LogFiles(scope, folder, identity.group(), mark.position(), mark.members());
+            }
+        }
+        if (generation == 0 || hasLostCheckpoint()) {
             generation = highestGeneration() + 1;
         }
     }
 
     /** Makes a snapshot that has been received the current generation, with an empty log. Blocks. */
     static void install(Scope scope, Storage storage, int group, long generation, Mark mark, Pledge pledge, long salt) {
-        Disk folder = storage.disk().folder(Storage.folderOf(group));
+        Disk folder = storage.folder(group);
         new LogFiles(scope, folder, group, mark.position(), mark.members()).adopt(generation, pledge, salt);
+    }
+
+    /**
+     * Deletes drafts, and any snapshot that was still being received. None is the only copy of anything. Returns their
+     * size. Blocks.
+     */
+    static long deleteUnfinished(Disk folder) {
+        long before = folder.usedBytes();
+        long current = LogFiles.generation(folder);
+        for (String name : folder.list()) {
+            if (name.endsWith(".draft") || (current > 0 && generationOf(name) > current)) {
+                folder.delete(name);
+            } else if (generationOf(name) > 0) {
+                Drafts.delete(folder.folder(name));
+            }
+        }
+        return before - folder.usedBytes();
     }
 
     LogFiles files() {
@@ -77,6 +113,7 @@ final class Recovery {
         return generation;
     }
 
+    /** Null until it has been adopted. */
     @Nullable
     Checkpoint checkpoint() {
         return checkpoint;
@@ -106,14 +143,23 @@ final class Recovery {
                 log.membersAt(files.commitIndex()).voters());
     }
 
+    /** Has {@link #adopt} set damaged files aside, because no other replica is known to have what they hold. */
+    void keepDamage() {
+        keepsDamage = !damage().isEmpty();
+    }
+
     /** Makes what was read all that the folder holds. Blocks. */
     void adopt(Pledge pledge, long salt) {
-        files.adopt(generation, pledge, salt);
-        for (String name : folder.list()) {
-            if (name.endsWith(".draft") || (generationOf(name) > 0 && generationOf(name) != generation)) {
-                folder.delete(name);
-            }
+        if (keepsDamage) {
+            setAside("damaged-%08x-".formatted((int) salt));
         }
+        deleteUnfinished(folder);
+        // This makes what was read of it durable, so it comes before any of the log is deleted.
+        if (hasCheckpoint()) {
+            checkpoint = openCheckpoint(generation);
+        }
+        files.adopt(generation, pledge, salt);
+        otherCheckpoints().forEach(folder::delete);
     }
 
     /** Blocks. */
@@ -129,16 +175,34 @@ final class Recovery {
         folder.delete(CHECKPOINT_PREFIX + number);
     }
 
-    private void readCheckpoint() {
+    private boolean hasCheckpoint() {
+        return folder.list().contains(CHECKPOINT_PREFIX + generation);
+    }
+
+    private List<String> otherCheckpoints() {
+        return folder.list().stream()
+                .filter(name -> generationOf(name) > 0 && generationOf(name) != generation)
+                .toList();
+    }
+
+    private void setAside(String prefix) {
+        files.setAside(prefix);
+        otherCheckpoints().forEach(name -> folder.rename(name, prefix + name));
+        folder.sync();
+        LOGGER.warn("The damaged files are kept in {} as {}*. Delete them when they are of no more use", folder, prefix);
+    }
+
+    private void inspectCheckpoint(boolean hasFailedRead) {
+        Disk own = folder.folder(CHECKPOINT_PREFIX + generation);
         try {
-            checkpoint = openCheckpoint(generation);
-            mark = Objects.requireNonNullElse(Mark.of(checkpoint), mark);
-        } catch (DamageException e) {
-            checkpointDamage = String.valueOf(e.getMessage());
-            if (checkpoint != null) {
-                scope.release(checkpoint);
-                checkpoint = null;
+            if (hasFailedRead) {
+                storage.checkpoints().readThrough(own);
             }
+            Checkpoints.Contents contents = storage.checkpoints().inspect(own);
+            mark = Objects.requireNonNullElse(contents.mark(), mark);
+            hasUnlistedTables = contents.hasUnlistedTables();
+        } catch (DamageException | UnreadableException e) {
+            checkpointDamage = String.valueOf(e.getMessage());
         }
     }
 

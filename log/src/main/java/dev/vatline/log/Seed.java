@@ -53,7 +53,7 @@ public final class Seed implements AutoCloseable {
 
     public Seed(Storage storage, int group) {
         this.group = group;
-        folder = storage.disk().folder(Storage.folderOf(group));
+        folder = storage.folder(group);
         Disk own = folder.folder(Recovery.CHECKPOINT_PREFIX + GENERATION);
         checkpoint = storage.checkpoints().open(own);
         own.sync();

@@ -1,5 +1,10 @@
 package dev.vatline.log;
 
+import dev.vatline.log.store.Mark;
+import dev.vatline.log.store.Checkpoint;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
@@ -12,6 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** Where a node keeps its replicas, and small files of its own. {@link DataFolder} gives the real one. */
 public record Storage(Disk disk, Checkpoints checkpoints) {
     private static final String REPLICA_PREFIX = "replica-";
+    private static final String DELETED_PREFIX = "deleted-";
+    private static final String PROBE_PREFIX = "probe-";
+    private static final String TRIAL = PROBE_PREFIX + "checkpoint";
+
+    /** Earlier releases unpacked RocksDB's library here. */
+    private static final String LEFTOVER = "(deleted|probe)-[0-9]+|" + TRIAL + "|librocksdbjni.*";
+
+    private static final int PROBE_PARTS = 4;
     private static final int SMALL_FILE_VERSION = 1;
 
     /** The groups that have a replica here. Blocks. */
@@ -28,7 +41,7 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
         disk.replace(name, out.number(checksum(contents)).finish());
     }
 
-    /** What {@link #save} last wrote, or null if the file is absent or damaged. Blocks. */
+    /** What {@link #save} last wrote, or null if the file is absent, damaged or unreadable. Blocks. */
     public byte @Nullable [] load(String name) {
         if (!disk.list().contains(name)) {
             return null;
@@ -38,17 +51,44 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
             int version = in.tag();
             byte[] contents = in.bytes();
             return version == SMALL_FILE_VERSION && in.number() == checksum(contents) ? contents : null;
-        } catch (MalformedException e) {
+        } catch (MalformedException | UnreadableException e) {
             return null;
         }
     }
 
-    /** Throws unless the disk takes and syncs a write of some size, so that a replica does not rejoin only to fail. */
-    void requireRoom(int group, LogTuning tuning) {
-        String name = "probe-" + group;
+    /** Deletes what a crash may have left beside the replicas. Blocks, and comes before any replica is opened. */
+    void deleteLeftovers() {
+        disk.list().stream().filter(name -> name.matches(LEFTOVER)).forEach(disk::delete);
+    }
+
+    /** Writes a checkpoint and reads it back, and so throws now if a replica's first checkpoint would. Blocks. */
+    void tryCheckpoint() {
+        try {
+            Disk folder = disk.folder(TRIAL);
+            try (Checkpoint checkpoint = checkpoints.open(folder)) {
+                checkpoint.write(List.of(Mark.origin(List.of(0)).toChange()));
+                Mark.of(checkpoint);
+            }
+        } finally {
+            disk.delete(TRIAL);
+        }
+    }
+
+    /**
+     * Throws unless the disk has room for a write of some size beyond {@code bytes}, and can sync one. A replica would
+     * otherwise rejoin only to fail.
+     */
+    void requireRoom(int group, long bytes, LogTuning tuning) {
         byte[] zeros = new byte[tuning.partBytes()];
+        long probeBytes = (long) PROBE_PARTS * zeros.length;
+        if (disk.freeBytes() < bytes + probeBytes) {
+            String message = "No space left on device: it needs %d MiB free in %s"
+                    .formatted(Math.ceilDiv(bytes + probeBytes, 1 << 20), disk);
+            throw new UncheckedIOException(message, new IOException(message));
+        }
+        String name = PROBE_PREFIX + group;
         try (Disk.File file = disk.open(name)) {
-            for (long offset = 0; offset < 4L * zeros.length; offset += zeros.length) {
+            for (long offset = 0; offset < probeBytes; offset += zeros.length) {
                 file.write(offset, zeros, zeros.length);
             }
             file.sync();
@@ -59,7 +99,7 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
 
     /** The folder is renamed first, so that a crash cannot leave part of a replica that looks like a whole one. */
     void delete(int group) {
-        String doomed = "deleted-" + group;
+        String doomed = DELETED_PREFIX + group;
         disk.delete(doomed);
         if (groups().contains(group)) {
             disk.rename(folderOf(group), doomed);
@@ -68,7 +108,12 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
         }
     }
 
-    static String folderOf(int group) {
+    /** A replica's folder, which is made if it is absent. */
+    Disk folder(int group) {
+        return disk.folder(folderOf(group));
+    }
+
+    private static String folderOf(int group) {
         return REPLICA_PREFIX + group;
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.log.file;
 
+import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.platform.disk.Disk;
@@ -22,14 +23,16 @@ final class Frames {
     private static final int BODY_CHECKSUM_AT = 8;
     private static final int HEADER_CHECKSUM_AT = 12;
     private static final int WINDOW_BYTES = 256 << 10;
+    private static final int SECTOR_BYTES = 512;
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private final Disk.File file;
     private final long size;
     private byte[] window = new byte[0];
     private long windowOffset;
+    private long unreadableEnd;
 
-    /** A reader of a file that nothing is writing. */
+    /** A reader of a file that nothing is writing. A sector that cannot be read counts as zeros. */
     Frames(Disk.File file) {
         this.file = file;
         this.size = file.size();
@@ -69,6 +72,11 @@ final class Frames {
         return intact ? new Decoder(window, at + HEADER_BYTES, length) : null;
     }
 
+    /** Whether a frame starts at an offset, be it whole or not. */
+    boolean hasFrameAt(long salt, long offset) {
+        return lengthAt(salt, offset) > 0;
+    }
+
     /** Whether any frame starts after an offset. If so, what is at that offset was once synced. */
     boolean hasFrameAfter(long salt, long offset) {
         for (long later = offset + 1; later + HEADER_BYTES <= size; later++) {
@@ -77,6 +85,19 @@ final class Frames {
             }
         }
         return false;
+    }
+
+    /** Whether a sector at or after an offset has been found unreadable. It may have held any frame. */
+    boolean hasUnreadableFrom(long offset) {
+        return unreadableEnd > offset;
+    }
+
+    /** Copies all that can be read. */
+    void copyTo(Disk.File copy) {
+        for (long offset = 0; offset < size; offset += WINDOW_BYTES) {
+            byte[] bytes = read(offset, (int) Math.min(WINDOW_BYTES, size - offset));
+            copy.write(offset, bytes, bytes.length);
+        }
     }
 
     /** Zero if no intact header is there. */
@@ -96,10 +117,28 @@ final class Frames {
 
     private int load(long offset, int length) {
         if (offset < windowOffset || offset + length > windowOffset + window.length) {
-            window = file.read(offset, (int) Math.min(Math.max(length, WINDOW_BYTES), size - offset));
+            window = read(offset, (int) Math.min(Math.max(length, WINDOW_BYTES), size - offset));
             windowOffset = offset;
         }
         return (int) (offset - windowOffset);
+    }
+
+    /** Finds bad sectors by halving, since a disk can take seconds to refuse each read. */
+    private byte[] read(long offset, int length) {
+        try {
+            return file.read(offset, length);
+        } catch (UnreadableException e) {
+            byte[] bytes = new byte[length];
+            long firstSector = offset / SECTOR_BYTES;
+            long sectors = Math.ceilDiv(offset + length, SECTOR_BYTES) - firstSector;
+            if (sectors <= 1) {
+                unreadableEnd = Math.max(unreadableEnd, offset + length);
+            } else {
+                int half = (int) ((firstSector + sectors / 2) * SECTOR_BYTES - offset);
+                ByteBuffer.wrap(bytes).put(read(offset, half)).put(read(offset + half, length - half));
+            }
+            return bytes;
+        }
     }
 
     private static int mark(long salt) {

@@ -1,5 +1,7 @@
 package dev.vatline.log.file;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.vatline.log.raft.Entry;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.Members;
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A log's segments as they were found, and what they hold after a checkpoint. Every method blocks. */
 public final class LogFiles {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
+
     private final Scope scope;
     private final Disk folder;
     private final int group;
@@ -24,6 +28,9 @@ public final class LogFiles {
     private Pledge pledge = Pledge.BLANK;
     private long commitIndex;
     private long highestIndex;
+    private final @Nullable Receipt receipt;
+    private Disk.@Nullable File receiptFile;
+    private Segment.Ending ending = Segment.Ending.NOTHING;
     private boolean followsBase;
     private String damage = "";
 
@@ -33,6 +40,7 @@ public final class LogFiles {
         this.folder = folder;
         this.group = group;
         this.log = new Log(base, members);
+        this.receipt = Receipt.read(folder);
     }
 
     /** Writes an empty log that follows the checkpoint of the same generation. */
@@ -45,6 +53,11 @@ public final class LogFiles {
     public static long generation(Disk folder) {
         List<Name> names = names(folder);
         return names.isEmpty() ? 0 : names.getLast().generation();
+    }
+
+    /** Whether the folder has ever had a log. */
+    public static boolean hasBegun(Disk folder) {
+        return folder.list().contains(Receipt.FILE);
     }
 
     /**
@@ -100,6 +113,20 @@ public final class LogFiles {
         return damage;
     }
 
+    /** Whether nothing that was read can be used, because none of it leads on from the checkpoint. */
+    public boolean isDetached() {
+        return kept.isEmpty();
+    }
+
+    /** Keeps whatever {@link #adopt} would delete or cut short, under names that start with a prefix. */
+    public void setAside(String prefix) {
+        if (!kept.isEmpty()) {
+            kept.getLast().copyTo(folder, prefix + kept.getLast().name());
+        }
+        unkept().forEach(name -> folder.rename(name.toString(), prefix + name));
+        folder.sync();
+    }
+
     /** Makes what was read the whole log, deletes all other segments, and records the pledge. */
     public void adopt(long generation, Pledge newPledge, long salt) {
         if (kept.isEmpty()) {
@@ -109,9 +136,7 @@ public final class LogFiles {
             kept.add(scope.own(Segment.create(folder, new Name(generation, number), header)));
             pledge = newPledge;
         }
-        List<Name> others = new ArrayList<>(names(folder).reversed());
-        kept.forEach(segment -> others.remove(segment.name()));
-        others.forEach(name -> folder.delete(name.toString()));
+        unkept().forEach(name -> folder.delete(name.toString()));
         if (!damage.isEmpty()) {
             folder.sync();
             kept.getLast().settle();
@@ -120,6 +145,16 @@ public final class LogFiles {
             kept.getLast().append(new Segment.Write(newPledge, commitIndex(), List.of()));
             pledge = newPledge;
         }
+        Receipt current = Receipt.of(kept.getLast());
+        if (!current.equals(receipt)) {
+            folder.replace(Receipt.FILE, current.encode());
+        }
+        receiptFile = scope.own(folder.open(Receipt.FILE));
+    }
+
+    /** Only once the files have been adopted. */
+    Disk.File receiptFile() {
+        return Objects.requireNonNull(receiptFile);
     }
 
     Disk folder() {
@@ -132,6 +167,13 @@ public final class LogFiles {
 
     long highestIndex() {
         return highestIndex;
+    }
+
+    /** Newest first, so that deleting some of them never leaves a gap. */
+    private List<Name> unkept() {
+        List<Name> others = new ArrayList<>(names(folder).reversed());
+        kept.forEach(segment -> others.remove(segment.name()));
+        return others;
     }
 
     private void readFrom(Segment first, Collection<Name> later) {
@@ -147,6 +189,9 @@ public final class LogFiles {
             }
             replay(segment);
         }
+        if (receipt != null && receipt.isBeyond(kept.getLast())) {
+            damage = damageAfter(kept.getLast());
+        }
         // Entries that a later leader replaced must not be taken for the checkpoint's successors.
         boolean mayBeReplaced = !damage.isEmpty()
                 && commitIndex < log.base().index()
@@ -156,6 +201,13 @@ public final class LogFiles {
             log.truncateAfter(log.base().index());
             kept.clear();
         } else if (damage.isEmpty()) {
+            if (ending == Segment.Ending.BROKEN_FRAME) {
+                LOGGER.warn(
+                        "Dropping a broken write after entry {} at the end of the log in {}. Nothing shows that it was ever"
+                                + " synced, so it is taken for one that a crash interrupted",
+                        log.lastIndex(),
+                        folder);
+            }
             kept.getLast().settle();
         }
     }
@@ -163,7 +215,8 @@ public final class LogFiles {
     private void replay(Segment segment) {
         kept.add(segment);
         pledge = segment.header().pledge();
-        if (segment.replay(this::replay)) {
+        ending = segment.replay(this::replay);
+        if (ending == Segment.Ending.DAMAGE) {
             damage = damageAfter(segment);
         }
     }

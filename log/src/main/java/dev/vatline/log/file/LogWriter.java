@@ -34,6 +34,7 @@ public final class LogWriter implements Persistence {
 
     private final Scope scope;
     private final Disk folder;
+    private final Disk.File receiptFile;
     private final Log log;
     private final LogTuning tuning;
     private final RandomGenerator random;
@@ -66,6 +67,7 @@ public final class LogWriter implements Persistence {
     public LogWriter(Scope scope, LogFiles files, LogTuning tuning, RandomGenerator random, Runnable onSynced) {
         this.scope = scope;
         this.folder = files.folder();
+        this.receiptFile = files.receiptFile();
         this.log = files.log();
         this.tuning = tuning;
         this.random = random;
@@ -78,6 +80,8 @@ public final class LogWriter implements Persistence {
         this.isSealed = syncedIndex == log.base().index();
         this.writeStartNanos = scope.nowNanos();
         this.progressNanos = writeStartNanos;
+        // Their room may be just what a full disk needs.
+        AutoCloseable _ = scope.own(() -> spares.forEach(spare -> folder.delete(spare.name().toString())));
     }
 
     @Override
@@ -183,13 +187,13 @@ public final class LogWriter implements Persistence {
 
     public void flush() {
         if (!isWriting && !isSyncedThrough(log.lastIndex())) {
-            write();
+            write(false);
         }
     }
 
     /**
-     * Follows the last entries with an empty frame, so that damage to them cannot be taken for a torn write. An idle log
-     * also needs no spare segments.
+     * Follows the last entries with an empty frame and a synced receipt, so that damage to them cannot be taken for a torn
+     * write even after a loss of power. An idle log also needs no spare segments.
      */
     public void sealIfIdle(long idleNanos) {
         if (isWriting || scope.nowNanos() - writeStartNanos < idleNanos) {
@@ -199,7 +203,7 @@ public final class LogWriter implements Persistence {
             deleteSpare();
         }
         if (!isSealed) {
-            write();
+            write(true);
         }
     }
 
@@ -244,7 +248,7 @@ public final class LogWriter implements Persistence {
                 () -> {});
     }
 
-    private void write() {
+    private void write(boolean isSeal) {
         List<Entry> entries = new ArrayList<>();
         int bytes = 0;
         while (bytes < WRITE_BYTES && !unwritten.isEmpty()) {
@@ -262,14 +266,27 @@ public final class LogWriter implements Persistence {
         isWriting = true;
         // A replica with peers must go on with its heartbeats while its disk stalls.
         boolean isBrief = bytes < BRIEF_WRITE_BYTES && log.members().all().size() == 1;
+        // Other voters vouch for what this one synced. A lone one needs a receipt before it confirms anything.
+        boolean needsReceipt = isSeal || log.members().voters().size() == 1;
         scope.compute(
                 isBrief,
                 () -> {
                     Segment segment = target.get();
                     segment.append(write);
+                    if (needsReceipt) {
+                        writeReceipt(segment, isSeal);
+                    }
                     return segment;
                 },
-                segment -> written(segment, write));
+                segment -> written(segment, write, isSeal));
+    }
+
+    private void writeReceipt(Segment segment, boolean sync) {
+        byte[] receipt = Receipt.of(segment).encode();
+        receiptFile.write(0, receipt, receipt.length);
+        if (sync) {
+            receiptFile.sync();
+        }
     }
 
     /** The segment for the next write. A new one is made as part of the blocking work. */
@@ -291,12 +308,12 @@ public final class LogWriter implements Persistence {
         };
     }
 
-    private void written(Segment segment, Segment.Write write) {
+    private void written(Segment segment, Segment.Write write, boolean isSeal) {
         if (!segment.name().equals(segments.getLast().name())) {
             segments.add(segment);
         }
         isWriting = false;
-        isSealed = write.entries().isEmpty();
+        isSealed = isSeal || (isSealed && write.entries().isEmpty());
         isPledgeSynced = write.pledge().equals(pledge);
         lastWriteNanos = scope.nowNanos() - writeStartNanos;
         syncedIndex = writingIndex;

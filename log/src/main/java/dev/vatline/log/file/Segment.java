@@ -46,6 +46,13 @@ final class Segment implements Entry.Home, AutoCloseable {
     /** What one sync made durable. An entry replaces any earlier one at its index, and all after that. */
     record Write(Pledge pledge, long commitIndex, List<Entry> entries) {}
 
+    /** What follows a segment's last whole frame. */
+    enum Ending {
+        NOTHING,
+        BROKEN_FRAME,
+        DAMAGE
+    }
+
     private final Name name;
     private final Disk.File file;
     private final Header header;
@@ -110,8 +117,8 @@ final class Segment implements Entry.Home, AutoCloseable {
         return end;
     }
 
-    /** Reads the frames up to the first that is not whole, and returns whether that one is damaged rather than torn. */
-    boolean replay(Consumer<Write> reader) {
+    /** Reads the frames up to the first that is not whole. */
+    Ending replay(Consumer<Write> reader) {
         Frames frames = new Frames(file);
         for (Decoder in = frames.bodyAt(header.salt, end); in != null; in = frames.bodyAt(header.salt, end)) {
             long next = end + Frames.HEADER_BYTES + in.remaining();
@@ -119,7 +126,11 @@ final class Segment implements Entry.Home, AutoCloseable {
             lastFrameOffset = end;
             end = next;
         }
-        return frames.hasFrameAfter(header.salt, end);
+        boolean isBroken = frames.hasFrameAt(header.salt, end);
+        if (frames.hasFrameAfter(header.salt, end) || frames.hasUnreadableFrom(end)) {
+            return Ending.DAMAGE;
+        }
+        return isBroken ? Ending.BROKEN_FRAME : Ending.NOTHING;
     }
 
     /**
@@ -131,6 +142,14 @@ final class Segment implements Entry.Home, AutoCloseable {
         file.truncate(end);
         file.write(lastFrameOffset, last, last.length);
         file.sync();
+    }
+
+    /** Saves all of its file that can be read, under another name. */
+    void copyTo(Disk folder, String copyName) {
+        try (Disk.File copy = folder.open(copyName)) {
+            new Frames(file).copyTo(copy);
+            copy.sync();
+        }
     }
 
     void append(Write write) {

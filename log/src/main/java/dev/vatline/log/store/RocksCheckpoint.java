@@ -1,5 +1,10 @@
 package dev.vatline.log.store;
 
+import java.util.HashSet;
+import org.rocksdb.LiveFileMetaData;
+import java.util.stream.Collectors;
+import java.util.Set;
+import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
@@ -33,7 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 final class RocksCheckpoint implements Checkpoint {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksCheckpoint.class);
-    private static final String DRAFT_PREFIX = "draft-";
 
     /** A space with this much to write gets a file of its own, which seldom overlaps others if it is a queue. */
     private static final long OWN_FILE_BYTES = 2 << 20;
@@ -59,12 +63,30 @@ final class RocksCheckpoint implements Checkpoint {
         this.database = database;
     }
 
+    static Checkpoints.Contents inspect(RealDisk folder, Options shared) {
+        Set<String> tables = tables(folder);
+        if (tables.isEmpty()) {
+            return new Checkpoints.Contents(null, false);
+        }
+        try (RocksCheckpoint checkpoint =
+                new RocksCheckpoint(folder, shared, RocksDB.openReadOnly(shared, folder.path().toString()))) {
+            for (LiveFileMetaData listed : checkpoint.database.getLiveFilesMetaData()) {
+                String name = Path.of(listed.fileName()).getFileName().toString();
+                if (!tables.remove(name) || folder.path().resolve(name).toFile().length() != listed.size()) {
+                    throw new DamageException("the checkpoint in " + folder + " lacks all or part of " + name);
+                }
+            }
+            return new Checkpoints.Contents(Mark.of(checkpoint), !tables.isEmpty());
+        } catch (RocksDBException e) {
+            throw translate(folder, e);
+        }
+    }
+
     static RocksCheckpoint open(RealDisk folder, Options shared) {
-        List<String> names = folder.list();
-        names.stream().filter(name -> name.startsWith(DRAFT_PREFIX)).forEach(folder::delete);
-        boolean hasTables = names.stream().anyMatch(name -> name.matches("[0-9]+\\.sst"));
+        Drafts.delete(folder);
+        boolean hasTables = !tables(folder).isEmpty();
         if (!hasTables) {
-            names.forEach(folder::delete);
+            folder.list().forEach(folder::delete);
         }
         try (Options options = new Options(shared).setCreateIfMissing(!hasTables)) {
             return new RocksCheckpoint(
@@ -97,12 +119,13 @@ final class RocksCheckpoint implements Checkpoint {
     @Override
     public void write(List<? extends Change> changes) {
         try (IngestExternalFileOptions ingesting = new IngestExternalFileOptions().setMoveFiles(true)) {
-            List<String> files = new ArrayList<>();
-            for (List<? extends Change> run : cutIntoFiles(changes)) {
-                String file = folder.path().resolve(DRAFT_PREFIX + files.size()).toString();
-                writeTable(file, run);
-                files.add(file);
-                warm(Path.of(file), run.size());
+            List<List<? extends Change>> runs = cutIntoFiles(changes);
+            List<String> files = Drafts.fresh(folder, runs.size()).stream()
+                    .map(name -> folder.path().resolve(name).toString())
+                    .toList();
+            for (int number = 0; number < runs.size(); number++) {
+                writeTable(files.get(number), runs.get(number));
+                warm(Path.of(files.get(number)), runs.get(number).size());
             }
             database.ingestExternalFile(files, ingesting);
             readAhead.forget();
@@ -142,6 +165,12 @@ final class RocksCheckpoint implements Checkpoint {
             // It was cancelled, or it met trouble that the next write will report.
             LOGGER.debug("A compaction in {} ended early", folder, e);
         }
+    }
+
+    private static Set<String> tables(RealDisk folder) {
+        return folder.list().stream()
+                .filter(name -> name.matches("[0-9]+\\.sst"))
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     private static List<List<? extends Change>> cutIntoFiles(List<? extends Change> changes) {
@@ -200,6 +229,10 @@ final class RocksCheckpoint implements Checkpoint {
     private static RuntimeException translate(RealDisk folder, RocksDBException e) {
         Status status = e.getStatus();
         String message = "the checkpoint in " + folder + " failed: " + e.getMessage();
+        // RocksDB tells a failed read from a failed write only in its words.
+        if (message.contains("While pread") || message.contains("While reading")) {
+            return new UnreadableException(message, new IOException(e));
+        }
         boolean isMissingFile = message.contains("No such file or directory");
         return status != null && status.getCode() == Status.Code.IOError && !isMissingFile
                 ? new UncheckedIOException(message, new IOException(e))

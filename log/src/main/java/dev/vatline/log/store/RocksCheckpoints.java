@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import dev.vatline.platform.inject.SlowDisk;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
@@ -17,42 +18,52 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 
-/**
- * Checkpoints in RocksDB: one database for each, and one cache and one set of threads for all. RocksDB is not loaded
- * until the first is opened.
- */
+/** Checkpoints in RocksDB: one database for each, and one cache and one set of threads for all. */
 public final class RocksCheckpoints implements Checkpoints {
     private static final long CACHE_BYTES = 64 << 20;
+    private static final int READ_BYTES = 256 << 10;
 
     private static @Nullable Options shared;
 
-    private final Path libraryFolder;
+    private final Options options;
 
-    /** @param libraryFolder where to unpack the native library; in a temporary file, each crash would leave a copy */
-    public RocksCheckpoints(Path libraryFolder) {
-        this.libraryFolder = libraryFolder;
+    /** Loads RocksDB, and throws {@link IllegalStateException} if it cannot. */
+    public RocksCheckpoints() {
+        options = sharedOptions();
+    }
+
+    @Override
+    public Contents inspect(Disk folder) {
+        return RocksCheckpoint.inspect(real(folder), options);
+    }
+
+    @Override
+    public void readThrough(Disk folder) {
+        for (String name : folder.list()) {
+            try (Disk.File file = folder.open(name)) {
+                for (long offset = 0; offset < file.size(); offset += READ_BYTES) {
+                    file.read(offset, READ_BYTES);
+                }
+            }
+        }
     }
 
     @Override
     public Checkpoint open(Disk folder) {
-        return RocksCheckpoint.open((RealDisk) folder, options(libraryFolder));
+        return RocksCheckpoint.open(real(folder), options);
     }
 
-    private static synchronized Options options(Path libraryFolder) {
+    /** RocksDB opens its own files, so it needs the real folder beneath an injected one. */
+    private static RealDisk real(Disk folder) {
+        return (RealDisk) (folder instanceof SlowDisk slow ? slow.disk() : folder);
+    }
+
+    private static synchronized Options sharedOptions() {
         if (shared == null) {
-            load(libraryFolder);
+            RocksLibrary.load();
             shared = newOptions(new LRUCache(CACHE_BYTES, 4, false, 0.5));
         }
         return shared;
-    }
-
-    private static void load(Path libraryFolder) {
-        try {
-            NativeLibraryLoader.getInstance().loadLibrary(libraryFolder.toString());
-            RocksDB.loadLibrary();
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot unpack RocksDB into " + libraryFolder + ": " + e, e);
-        }
     }
 
     /** Indexes and filters are cut into blocks that live in the cache, so memory does not grow with the rows. */

@@ -24,7 +24,7 @@ final class RocksCheckpointTest {
     void deletedRowsLeaveTheDisk() throws InterruptedException {
         RealDisk disk = RealDisk.at(folder.resolve("checkpoint"));
         Random random = new Random(1);
-        try (Checkpoint checkpoint = new RocksCheckpoints(folder).open(disk)) {
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
             checkpoint.write(rows(() -> {
                 byte[] value = new byte[100_000];
                 random.nextBytes(value);
@@ -42,7 +42,7 @@ final class RocksCheckpointTest {
 
     @Test
     void aCursorSeesTheRowsAsTheyWere() {
-        try (Checkpoint checkpoint = new RocksCheckpoints(folder).open(RealDisk.at(folder.resolve("checkpoint")))) {
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(RealDisk.at(folder.resolve("checkpoint")))) {
             checkpoint.write(rows(() -> new byte[] {1}));
             try (Checkpoint.Cursor cursor = checkpoint.scanAll(new byte[0])) {
                 checkpoint.write(rows(() -> null));
@@ -55,7 +55,7 @@ final class RocksCheckpointTest {
 
     @Test
     void rowsThatWereReadAheadAreNotSeenAfterAWrite() {
-        try (Checkpoint checkpoint = new RocksCheckpoints(folder).open(RealDisk.at(folder.resolve("checkpoint")))) {
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(RealDisk.at(folder.resolve("checkpoint")))) {
             for (byte[] value : Arrays.asList(new byte[] {1}, new byte[2000], new byte[] {2}, null, new byte[0])) {
                 List<Written> written = rows(() -> value);
                 checkpoint.write(written);

@@ -12,7 +12,11 @@ public interface Disk {
     interface File extends AutoCloseable {
         long size();
 
-        /** Fewer than {@code length} bytes only where the file ends. */
+        /**
+         * Fewer than {@code length} bytes only where the file ends.
+         *
+         * @throws UnreadableException if the disk refuses any of them
+         */
         byte[] read(long offset, int length);
 
         /** Writes the first {@code length} of {@code bytes}. */
@@ -43,6 +47,12 @@ public interface Disk {
     void delete(String name);
 
     void sync();
+
+    /** The size of all the files within it. Nothing may be changing them. */
+    long usedBytes();
+
+    /** How much more can be written to its volume. */
+    long freeBytes();
 
     /** Durably gives a file new contents. After a crash it has all of the old or all of the new. */
     default void replace(String name, byte[] bytes) {

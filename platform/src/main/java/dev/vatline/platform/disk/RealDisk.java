@@ -88,6 +88,20 @@ public record RealDisk(Path path) implements Disk {
     }
 
     @Override
+    public long usedBytes() {
+        return call(path, "measure", () -> {
+            try (Stream<Path> files = Files.walk(path).filter(Files::isRegularFile)) {
+                return files.mapToLong(file -> file.toFile().length()).sum();
+            }
+        });
+    }
+
+    @Override
+    public long freeBytes() {
+        return path.toFile().getUsableSpace();
+    }
+
+    @Override
     public String toString() {
         return path.toString();
     }
@@ -120,7 +134,7 @@ public record RealDisk(Path path) implements Disk {
 
         @Override
         public byte[] read(long offset, int length) {
-            return call(path, "read", () -> {
+            try {
                 byte[] bytes = new byte[length];
                 for (int done = 0; done < length; ) {
                     int count = channel.read(slice(bytes, done, length), offset + done);
@@ -130,7 +144,9 @@ public record RealDisk(Path path) implements Disk {
                     done += count;
                 }
                 return bytes;
-            });
+            } catch (IOException e) {
+                throw new UnreadableException("cannot read " + path + ": " + e, e);
+            }
         }
 
         @Override

@@ -50,6 +50,16 @@ public record SlowDisk(Disk disk, long syncNanos) implements Disk {
     }
 
     @Override
+    public long usedBytes() {
+        return disk.usedBytes();
+    }
+
+    @Override
+    public long freeBytes() {
+        return disk.freeBytes();
+    }
+
+    @Override
     public String toString() {
         return disk.toString();
     }

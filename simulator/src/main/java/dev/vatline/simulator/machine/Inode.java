@@ -15,6 +15,9 @@ sealed interface Inode permits SimulatedFile, SimulatedFolder, SimulatedRows {
         return false;
     }
 
+    /** Ends whatever {@link SimulatedDisk#misreadLastWrite} began. */
+    default void readRightly() {}
+
     /** What a program would read now, with all of it synced. */
     Inode copy();
 

@@ -1,5 +1,8 @@
 package dev.vatline.simulator.machine;
 
+import dev.vatline.log.store.Mark;
+import dev.vatline.log.store.Drafts;
+import dev.vatline.log.store.Checkpoints;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.platform.disk.Disk;
 import java.util.List;
@@ -10,6 +13,30 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated folder as a program uses it, with its disk's faults. */
 final class Mount implements Disk {
+    private static final String ROWS = "rows";
+
+    /** The checkpoints in simulated folders. */
+    static final Checkpoints CHECKPOINTS = new Checkpoints() {
+        @Override
+        public Contents inspect(Disk folder) {
+            Mount mount = (Mount) folder;
+            return mount.folder.get(ROWS) instanceof SimulatedRows rows
+                    ? new Contents(Mark.of(mount.new OpenCheckpoint(rows)), rows.hasUnlistedTables())
+                    : new Contents(null, false);
+        }
+
+        @Override
+        public void readThrough(Disk folder) {
+            if (((Mount) folder).folder.get(ROWS) instanceof SimulatedRows rows) {
+                rows.readThrough();
+            }
+        }
+
+        @Override
+        public Checkpoint open(Disk folder) {
+            return ((Mount) folder).checkpoint();
+        }
+    };
 
     private final SimulatedDisk disk;
     private final SimulatedFolder folder;
@@ -29,11 +56,12 @@ final class Mount implements Disk {
     @Override
     public File open(String name) {
         Inode found = folder.get(name);
-        return new OpenFile((SimulatedFile) (found != null ? found : make(name, new SimulatedFile())));
+        return new OpenFile((SimulatedFile) (found != null ? found : make(name, new SimulatedFile())), name.startsWith("log-"));
     }
 
-    Checkpoint checkpoint() {
-        SimulatedRows rows = (SimulatedRows) findOrMakeDurably("rows", SimulatedRows::new);
+    private Checkpoint checkpoint() {
+        Drafts.delete(this);
+        SimulatedRows rows = (SimulatedRows) findOrMakeDurably(ROWS, SimulatedRows::new);
         rows.reopen();
         return new OpenCheckpoint(rows);
     }
@@ -56,6 +84,9 @@ final class Mount implements Disk {
     @Override
     public void delete(String name) {
         disk.beforeWrite();
+        if (folder.get(name) != null && disk.failsUnlink()) {
+            throw SimulatedDisk.failure("cannot delete " + name);
+        }
         folder.change(names -> names.remove(name));
     }
 
@@ -63,6 +94,16 @@ final class Mount implements Disk {
     public void sync() {
         disk.beforeSync(() -> {});
         folder.sync();
+    }
+
+    @Override
+    public long usedBytes() {
+        return folder.bytes();
+    }
+
+    @Override
+    public long freeBytes() {
+        return disk.freeBytes();
     }
 
     @Override
@@ -81,16 +122,20 @@ final class Mount implements Disk {
 
     private Inode make(String name, Inode inode) {
         disk.beforeWrite();
-        disk.needRoom(() -> {});
+        if (disk.freeBytes() == 0) {
+            throw SimulatedDisk.full();
+        }
         folder.change(names -> names.put(name, inode));
         return inode;
     }
 
     private final class OpenFile implements File {
+        private final boolean isLog;
         private @Nullable SimulatedFile file;
 
-        OpenFile(SimulatedFile file) {
+        OpenFile(SimulatedFile file, boolean isLog) {
             this.file = file;
+            this.isLog = isLog;
         }
 
         @Override
@@ -107,10 +152,15 @@ final class Mount implements Disk {
         public void write(long offset, byte[] bytes, int length) {
             disk.beforeWrite();
             int start = Math.toIntExact(offset);
-            if (length > 0 && start + length > size()) {
-                disk.needRoom(() -> file().write(start, bytes, disk.random().nextInt(length)));
+            long fitting = length > 0 && start + length > size() ? size() - start + disk.freeBytes() : length;
+            if (fitting < length) {
+                file().write(start, bytes, (int) Math.max(0, fitting));
+                throw SimulatedDisk.full();
             }
             file().write(start, bytes, length);
+            if (isLog && bytes.length == length) {
+                disk.wroteLog(file(), start, length);
+            }
         }
 
         @Override
@@ -162,9 +212,20 @@ final class Mount implements Disk {
 
         @Override
         public void write(List<? extends Change> changes) {
-            disk.needRoom(() -> {});
-            disk.beforeSync(() -> {});
+            String name = Drafts.fresh(Mount.this, 1).getFirst();
+            int bytes = changes.stream()
+                    .mapToInt(change -> (int) SimulatedRows.bytes(change.key(), change.value()))
+                    .sum();
+            try (File draft = open(name)) {
+                draft.write(0, new byte[bytes], bytes);
+                draft.sync();
+            }
             rows().write(changes);
+            // RocksDB makes the draft a table by linking it, and does not care whether it can then unlink it.
+            ((SimulatedFile) Objects.requireNonNull(folder.get(name))).table = rows;
+            if (!disk.failsUnlink()) {
+                folder.change(names -> names.remove(name));
+            }
             // RocksDB syncs once more after the rows are in, and that can fail too.
             disk.beforeSync(() -> {});
         }

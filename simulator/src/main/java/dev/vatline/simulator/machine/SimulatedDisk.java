@@ -1,5 +1,6 @@
 package dev.vatline.simulator.machine;
 
+import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.log.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,11 +21,17 @@ public final class SimulatedDisk {
         }
     }
 
+    private record Written(SimulatedFile file, int offset, int length) {}
+
+    private static final long UNLIMITED = 1L << 60;
+
     private final RandomGenerator random;
     private SimulatedFolder root = new SimulatedFolder();
     private long leastSyncNanos = 200_000;
     private long mostSyncNanos = 1_000_000;
-    private boolean full;
+    private long capacityBytes = UNLIMITED;
+    private @Nullable Written lastLogWrite;
+    private boolean failingUnlinks;
     private boolean failingSyncs;
     private long syncs;
     private long writesUntilCrash;
@@ -36,7 +43,7 @@ public final class SimulatedDisk {
 
     /** What a process is given at its start. */
     public Storage storage() {
-        return new Storage(new Mount(this, root, "disk"), folder -> ((Mount) folder).checkpoint());
+        return new Storage(new Mount(this, root, "disk"), Mount.CHECKPOINTS);
     }
 
     /** Each sync takes a time in this range. Both can be zero. */
@@ -87,7 +94,32 @@ public final class SimulatedDisk {
 
     /** While it is full, whatever needs more room fails, perhaps after part of it was written. */
     public void setFull(boolean full) {
-        this.full = full;
+        capacityBytes = full ? 0 : UNLIMITED;
+    }
+
+    /** Shrinks it to what it holds and this much more, until {@code setFull(false)}. Deleting files then makes room. */
+    public void leaveRoom(long bytes) {
+        capacityBytes = usedBytes() + bytes;
+    }
+
+    /** While this is set, half of all attempts to delete a file fail. */
+    public void failUnlinks(boolean failing) {
+        failingUnlinks = failing;
+    }
+
+    /**
+     * Spoils reads of the last frame that was written to a log, until {@link #readRightly}: a bit is flipped, or a sector
+     * is zero or unreadable. Call it only when no process is using the disk.
+     */
+    public void misreadLastWrite() {
+        if (lastLogWrite instanceof Written(SimulatedFile file, int offset, int length)) {
+            SimulatedFile.Misreading[] kinds = SimulatedFile.Misreading.values();
+            file.misreadAt(offset + random.nextInt(length), kinds[random.nextInt(kinds.length)]);
+        }
+    }
+
+    public void readRightly() {
+        root.readRightly();
     }
 
     public void failSyncs(boolean failing) {
@@ -119,12 +151,16 @@ public final class SimulatedDisk {
         }
     }
 
-    /** Throws if the disk is full, after running {@code partly}. */
-    void needRoom(Runnable partly) {
-        if (full) {
-            partly.run();
-            throw failure("No space left on device");
-        }
+    long freeBytes() {
+        return capacityBytes == UNLIMITED ? UNLIMITED : Math.max(0, capacityBytes - usedBytes());
+    }
+
+    boolean failsUnlink() {
+        return failingUnlinks && random.nextBoolean();
+    }
+
+    void wroteLog(SimulatedFile file, int offset, int length) {
+        lastLogWrite = new Written(file, offset, length);
     }
 
     /** Throws if syncs fail, after running {@code partly}. */
@@ -137,7 +173,15 @@ public final class SimulatedDisk {
         }
     }
 
-    private static UncheckedIOException failure(String message) {
+    static UncheckedIOException full() {
+        return failure("No space left on device");
+    }
+
+    static UnreadableException unreadable() {
+        return new UnreadableException("cannot read a sector", new IOException("Input/output error"));
+    }
+
+    static UncheckedIOException failure(String message) {
         return new UncheckedIOException(message, new IOException(message));
     }
 }

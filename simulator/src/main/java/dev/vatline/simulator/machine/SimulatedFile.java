@@ -1,5 +1,6 @@
 package dev.vatline.simulator.machine;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -8,22 +9,60 @@ import java.util.random.RandomGenerator;
 /** A file's bytes as a program sees them, and as the platter holds them. They differ by sectors not yet synced. */
 final class SimulatedFile implements Inode {
     private static final int SECTOR_BYTES = 512;
+    private static final int NOWHERE = -1;
+
+    enum Misreading {
+        FLIPPED_BIT,
+        ZEROED_SECTOR,
+        UNREADABLE_SECTOR
+    }
 
     private final BitSet dirtySectors = new BitSet();
+    private final BitSet badSectors = new BitSet();
     private byte[] cached = new byte[0];
     private byte[] stored = new byte[0];
     private int cachedSize;
     private int storedSize;
+    private int misreadOffset = NOWHERE;
+    private Misreading misreading = Misreading.FLIPPED_BIT;
+
+    /** Set once it has been linked as a table, whose rows a write then spoils. */
+    @Nullable
+    SimulatedRows table;
 
     int size() {
         return cachedSize;
     }
 
     byte[] read(int offset, int length) {
-        return Arrays.copyOfRange(cached, Math.min(offset, cachedSize), Math.min(offset + length, cachedSize));
+        int from = Math.min(offset, cachedSize);
+        int to = Math.min(offset + length, cachedSize);
+        int firstBad = badSectors.nextSetBit(from / SECTOR_BYTES);
+        if (firstBad >= 0 && firstBad * SECTOR_BYTES < to) {
+            throw SimulatedDisk.unreadable();
+        }
+        byte[] bytes = Arrays.copyOfRange(cached, from, to);
+        if (misreadOffset != NOWHERE) {
+            misread(bytes, from, to);
+        }
+        return bytes;
+    }
+
+    /** Reads of an offset go wrong until its sector is written, the power fails, or {@link #readRightly}. */
+    void misreadAt(int offset, Misreading how) {
+        misreadOffset = offset;
+        misreading = how;
+    }
+
+    @Override
+    public void readRightly() {
+        misreadOffset = NOWHERE;
     }
 
     void write(int offset, byte[] bytes, int length) {
+        if (table != null) {
+            table.spoilAll();
+        }
         int end = offset + length;
         if (end > cached.length) {
             cached = Arrays.copyOf(cached, Math.max(end, cached.length * 2));
@@ -54,6 +93,7 @@ final class SimulatedFile implements Inode {
 
     @Override
     public void losePower(RandomGenerator random) {
+        readRightly();
         int keptQuarters = random.nextInt(5);
         store(_ -> random.nextInt(4) < keptQuarters);
         storedSize = switch (random.nextInt(3)) {
@@ -66,7 +106,7 @@ final class SimulatedFile implements Inode {
         cachedSize = storedSize;
     }
 
-    /** Flips a bit, or zeroes a sector, within the part of the file that holds something. */
+    /** Flips a bit, or makes a sector zero or unreadable, within the part of the file that holds something. */
     @Override
     public boolean corrupt(RandomGenerator random) {
         int used = cachedSize;
@@ -77,7 +117,10 @@ final class SimulatedFile implements Inode {
             return false;
         }
         int offset = random.nextInt(used);
-        if (random.nextInt(4) > 0) {
+        int kind = random.nextInt(4);
+        if (kind == 1) {
+            badSectors.set(offset / SECTOR_BYTES);
+        } else if (kind > 0) {
             cached[offset] ^= (byte) (1 << random.nextInt(8));
             stored[offset] = cached[offset];
         } else {
@@ -103,7 +146,26 @@ final class SimulatedFile implements Inode {
     }
 
     private void markDirty(int from, int to) {
-        dirtySectors.set(from / SECTOR_BYTES, Math.ceilDiv(to, SECTOR_BYTES));
+        int first = from / SECTOR_BYTES;
+        int end = Math.ceilDiv(to, SECTOR_BYTES);
+        dirtySectors.set(first, end);
+        badSectors.clear(first, end);
+        if (misreadOffset >= first * SECTOR_BYTES && misreadOffset < end * SECTOR_BYTES) {
+            readRightly();
+        }
+    }
+
+    private void misread(byte[] bytes, int from, int to) {
+        boolean isBit = misreading == Misreading.FLIPPED_BIT;
+        int start = isBit ? misreadOffset : misreadOffset - misreadOffset % SECTOR_BYTES;
+        int end = Math.min(to, start + (isBit ? 1 : SECTOR_BYTES));
+        for (int at = Math.max(from, start); at < end; at++) {
+            bytes[at - from] = switch (misreading) {
+                case FLIPPED_BIT -> (byte) (cached[at] ^ 1);
+                case ZEROED_SECTOR -> 0;
+                case UNREADABLE_SECTOR -> throw SimulatedDisk.unreadable();
+            };
+        }
     }
 
     private void store(IntPredicate chosen) {

@@ -57,6 +57,11 @@ final class SimulatedFolder implements Inode {
     }
 
     @Override
+    public void readRightly() {
+        visible.values().forEach(Inode::readRightly);
+    }
+
+    @Override
     public SimulatedFolder copy() {
         SimulatedFolder copy = new SimulatedFolder();
         visible.forEach((name, inode) -> copy.visible.put(name, inode.copy()));

@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
 
 /**
  * Damages the log files of a lone replica, and opens it. It may refuse to lead. If it leads, it has the first so many
- * commits exactly, and one changed byte costs at most the last commit, which it cannot tell from a torn one.
+ * commits exactly, and one edit costs none.
  *
  * <p>Each four bytes of input are one edit: a file, an offset, and bits to flip there or zero to cut the file short.
  */
@@ -63,8 +63,8 @@ final class LogFileTarget implements Target {
                 throw new AssertionError("commit " + commit + " is missing or changed, and the replica leads");
             }
         }
-        if (input.length == EDIT_BYTES && input[EDIT_BYTES - 1] != 0 && rows.size() < COMMITS - 1) {
-            throw new AssertionError("one changed byte silently cost " + (COMMITS - rows.size()) + " commits");
+        if (input.length == EDIT_BYTES && rows.size() < COMMITS) {
+            throw new AssertionError("one edit silently cost " + (COMMITS - rows.size()) + " commits");
         }
         return true;
     }

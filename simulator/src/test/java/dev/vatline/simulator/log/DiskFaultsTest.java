@@ -30,7 +30,7 @@ final class DiskFaultsTest {
             Disk disk = leader.disk.storage().disk();
             assertThat(disk.folder(disk.list().getFirst()).list())
                     .as("what a crash at write %d leaves", write)
-                    .allMatch(name -> name.matches("(log|checkpoint)-[0-9-]+"));
+                    .allMatch(name -> name.matches("(log|checkpoint)-[0-9-]+|synced"));
         }
     }
 
@@ -58,6 +58,54 @@ final class DiskFaultsTest {
     }
 
     @Test
+    void aLoneReplicaReportsDamageToItsLastConfirmedWrite() {
+        for (int seed = 0; seed < 60; seed++) {
+            Group group = Group.started(seed, 1, seed % 2 == 0 ? LogTuning.DEFAULT : LogTuning.TINY);
+            Machine machine = group.leader();
+            group.commit(1 + 3 * seed);
+            machine.kill();
+            machine.disk.misreadLastWrite();
+            machine.start();
+            group.run(3000);
+            assertThat(machine.status().problem()).containsAnyOf("is damaged after byte", "no readable part");
+            machine.disk.readRightly();
+            group.await("a leader", () -> group.leader() != null);
+            assertThat(machine.hasLostCommits()).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLoneReplicaReportsALogThatIsCutShortOrMissing(boolean isMissing) {
+        Group group = Group.started(1, 1, LogTuning.DEFAULT);
+        Machine machine = group.leader();
+        group.commit(30);
+        group.run(3000);
+        long bytes = machine.status().logBytes();
+        machine.losePower();
+        Disk folder = machine.disk.storage().disk().folder("replica-7");
+        try (Disk.File file = folder.open("log-1-1")) {
+            file.truncate(bytes / 2);
+        }
+        if (isMissing) {
+            folder.delete("log-1-1");
+        }
+        machine.start();
+        group.run(3000);
+        assertThat(machine.status().problem()).contains(isMissing ? "files are missing" : "is damaged after byte");
+    }
+
+    @Test
+    void failedUnlinksHarmNoCheckpoint() {
+        Group group = Group.started(1, 1, LogTuning.TINY);
+        group.leader().disk.failUnlinks(true);
+        for (int round = 0; round < 30; round++) {
+            group.commit(20);
+        }
+        assertThat(group.machine(0).disk.hidesDamage()).isFalse();
+    }
+
+    @Test
     void aLoneReplicaGoesOnFromBeforeTheDamageOnlyWhenToldTo() {
         Group group = Group.started(1, 1, LogTuning.DEFAULT);
         Machine machine = group.leader();
@@ -72,6 +120,8 @@ final class DiskFaultsTest {
         machine.losePower();
         machine.start();
         assertThat(group.commit(3)).isLessThan(500);
+        assertThat(machine.disk.storage().disk().folder("replica-7").list())
+                .anyMatch(name -> name.matches("damaged-.*-log-1-1"));
     }
 
     @Test

@@ -56,6 +56,10 @@ final class Ledger {
         committed = versions.getFirst();
     }
 
+    boolean isCurrent(Version version) {
+        return version.descendsFrom(committed);
+    }
+
     void sawLeader(int leader, int term) {
         if (leader != Replica.NOBODY) {
             assertThat(leaders.computeIfAbsent(term, _ -> leader))

@@ -2,6 +2,10 @@ package dev.vatline.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import dev.vatline.log.file.LogFiles;
+import dev.vatline.platform.disk.Disk;
+import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
@@ -39,6 +43,23 @@ final class Machine implements Replica.Listener {
 
     ReplicaStatus status() {
         return replica.status();
+    }
+
+    /** Whether it leads, and lacks a batch that was released. */
+    boolean hasLostCommits() {
+        return leadership != null && version != null && !group.ledger.isCurrent(version);
+    }
+
+    /** Drafts, and snapshots that are not installed. */
+    List<String> unfinishedFiles() {
+        Disk folder = disk.storage().disk().folder("replica-7");
+        long generation = LogFiles.generation(folder);
+        return folder.list().stream()
+                .filter(name -> name.endsWith(".draft")
+                        || (name.startsWith("checkpoint-")
+                                && (Long.parseLong(name.substring("checkpoint-".length())) > generation
+                                        || folder.folder(name).list().stream().anyMatch(file -> file.startsWith("draft")))))
+                .toList();
     }
 
     void start() {
@@ -91,7 +112,7 @@ final class Machine implements Replica.Listener {
                 waiting--;
                 group.ledger.release(written);
             });
-        } catch (DamageException e) {
+        } catch (DamageException | UnreadableException e) {
             version = null;
         }
     }
@@ -104,7 +125,7 @@ final class Machine implements Replica.Listener {
         waiting = 0;
         try {
             version = group.ledger.check(started.rows());
-        } catch (DamageException e) {
+        } catch (DamageException | UnreadableException e) {
             version = null;
         }
     }

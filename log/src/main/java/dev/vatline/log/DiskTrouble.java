@@ -1,0 +1,62 @@
+package dev.vatline.log;
+
+import dev.vatline.log.file.Scope;
+import dev.vatline.log.store.DamageException;
+import dev.vatline.platform.disk.UnreadableException;
+
+/**
+ * What a replica has learned from the failures of its disk since it last joined its group, and what it must therefore check
+ * before it joins again. The loop and the replica's blocking work use it in turn, never at once.
+ */
+final class DiskTrouble {
+    private static final long UNKNOWN = -1;
+
+    private final Storage storage;
+    private final Replica.Identity identity;
+    private final LogTuning tuning;
+    private String checkpointDamage = "";
+    private boolean hasFailed;
+    private boolean hasFailedRead;
+
+    /** The size of the work that the failure interrupted. With no more room than that, it would only fail again. */
+    private long unfinishedBytes = UNKNOWN;
+
+    DiskTrouble(Storage storage, Replica.Identity identity, LogTuning tuning) {
+        this.storage = storage;
+        this.identity = identity;
+        this.tuning = tuning;
+    }
+
+    /** Returns whether the disk should be given time before the next try. */
+    boolean add(RuntimeException failure) {
+        if (failure instanceof DamageException) {
+            distrustCheckpoint(String.valueOf(failure.getMessage()));
+            return false;
+        }
+        hasFailed = true;
+        hasFailedRead |= failure instanceof UnreadableException;
+        return true;
+    }
+
+    void distrustCheckpoint(String reason) {
+        checkpointDamage = reason;
+    }
+
+    /** Reads the replica's folder, unless the disk still fails. Blocks. */
+    Recovery recover(Scope scope) {
+        if (hasFailed) {
+            if (unfinishedBytes == UNKNOWN) {
+                unfinishedBytes = Recovery.deleteUnfinished(storage.folder(identity.group()));
+            }
+            storage.requireRoom(identity.group(), unfinishedBytes, tuning);
+        }
+        return new Recovery(scope, storage, identity, checkpointDamage, hasFailedRead);
+    }
+
+    void clear() {
+        checkpointDamage = "";
+        hasFailed = false;
+        hasFailedRead = false;
+        unfinishedBytes = UNKNOWN;
+    }
+}
