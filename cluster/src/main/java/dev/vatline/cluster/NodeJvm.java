@@ -21,7 +21,7 @@ final class NodeJvm {
     static final Map<String, String> ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "2");
 
     private static final Pattern INHERITED_OPTIONS = Pattern.compile(
-            "-XX:(AOTCache=|\\+UnlockDiagnosticVMOptions|ArchiveRelocationMode=|TieredStopAtLevel=)|-Xlog:aot");
+            "-XX:(AOTCache=|\\+UnlockDiagnosticVMOptions|ArchiveRelocationMode=|TieredStopAtLevel=)|-Xlog:aot|-Djava.library.path=");
 
     /**
      * Each JVM would size its collector for the whole machine, and optimize the same code for a load that it can never
@@ -53,7 +53,7 @@ final class NodeJvm {
         if (isCrowd(plan.nodes(), Runtime.getRuntime().availableProcessors())) {
             options.addAll(CROWD_OPTIONS);
         }
-        // The launcher gives this JVM its ahead-of-time cache, which fits any JVM with the same class path.
+        // The launcher gives this JVM its native libraries and its ahead-of-time cache, which fits any JVM with the same class path.
         // A JVM that was told to spend less on compiling, as the tests' are, wants the same of its nodes.
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> INHERITED_OPTIONS.matcher(option).lookingAt())

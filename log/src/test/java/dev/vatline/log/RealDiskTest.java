@@ -3,6 +3,11 @@ package dev.vatline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.platform.disk.RealDisk;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import java.util.Comparator;
 import dev.vatline.base.Rows.Row;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,6 +95,77 @@ final class RealDiskTest {
             assertThat(replica.call(replica.replica::overrideGate)).isFalse();
         }
         assertThat(folder.resolve("replica-0/checkpoint-1")).isNotEmptyDirectory();
+    }
+
+    /** Its last record is that of a new table, or of a compaction. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 40, 60, 80})
+    void aManifestThatIsOneByteShortCostsNoTable(int batches) throws IOException {
+        try (RealReplica replica = RealReplica.alone(folder, SMALL)) {
+            write(replica, batches);
+            replica.await(status -> status.checkpointIndex() > 0 && status.logBytes() < 400 << 10);
+        }
+        Path checkpoint = folder.resolve("replica-0/checkpoint-1");
+        Path manifest =
+                checkpoint.resolve(Files.readString(checkpoint.resolve("CURRENT")).strip());
+        byte[] whole = Files.readAllBytes(manifest);
+        Files.write(manifest, Arrays.copyOf(whole, whole.length - 1));
+        List<String> files = new RealDisk(checkpoint).list();
+
+        try (RealReplica replica = RealReplica.alone(folder, SMALL)) {
+            if (replica.await(status -> status.role() == Role.LEADER || status.role() == Role.WAITING).role() == Role.WAITING) {
+                assertThat(replica.call(replica.replica::overrideGate)).isFalse();
+                assertThat(new RealDisk(checkpoint).list()).isEqualTo(files);
+                Files.write(manifest, whole);
+            }
+        }
+        try (RealReplica replica = RealReplica.alone(folder, SMALL)) {
+            check(replica);
+        }
+    }
+
+    @Test
+    void aReplicaThatFillsItsVolumeGivesBackItsDraftAndGoesOnWhenThereIsRoom() throws IOException {
+        LogTuning tuning = new LogTuning(8 << 20, 8 << 20, 1 << 20, 1 << 20, 16 << 10);
+        try (Volume volume = Volume.mount(folder, "size=32m")) {
+            Path filler = Files.write(volume.path().resolve("filler"), new byte[23 << 20]);
+            byte[] value = new byte[100_000];
+            random.nextBytes(value);
+            try (RealReplica replica = RealReplica.alone(folder, tuning)) {
+                Leadership leadership = replica.leadership();
+                // Enough for a checkpoint, in one commit that fits in the log.
+                replica.loop.execute(() -> {
+                    IntStream.range(0, 84).forEach(row -> leadership.rows().put(new byte[] {1, (byte) row}, value));
+                    leadership.commit(() -> {});
+                });
+                replica.await(status -> status.problem().contains("MiB free"));
+                assertThat(Files.getFileStore(folder).getUsableSpace()).isGreaterThan(500_000);
+
+                Files.delete(filler);
+                replica.await(status -> status.checkpointIndex() > 0);
+                assertThat(replica.<byte[]>read(rows -> rows.get(new byte[] {1, 83}))).isEqualTo(value);
+            }
+        }
+    }
+
+    @Test
+    void aNewFolderThatCannotHoldACheckpointIsRefusedAtOnce() {
+        try (Volume volume = Volume.mount(folder, "size=16k")) {
+            assertThatThrownBy(() -> DataFolder.open(volume.path(), "tidewater", "east-1"))
+                    .hasMessageContainingAll("cannot hold a checkpoint", "No space left");
+        }
+    }
+
+    @Test
+    void aFolderHoldsNoCodeAndNoLeftovers() throws IOException {
+        Files.createDirectories(folder.resolve("deleted-3/checkpoint-1"));
+        Files.createFile(folder.resolve("probe-0"));
+        Files.createFile(folder.resolve("librocksdbjni-linux64.so"));
+        try (RealReplica replica = RealReplica.alone(folder, SMALL)) {
+            write(replica, 30);
+            replica.await(status -> status.checkpointIndex() > 0);
+            assertThat(new RealDisk(folder).list()).containsExactly("lock", "owner", "replica-0");
+        }
     }
 
     @Test

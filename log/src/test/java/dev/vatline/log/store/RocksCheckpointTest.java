@@ -1,7 +1,13 @@
 package dev.vatline.log.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.vatline.platform.disk.UnreadableException;
+import java.nio.file.Files;
+import java.io.IOException;
 import dev.vatline.platform.disk.RealDisk;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -64,6 +70,40 @@ final class RocksCheckpointTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aDraftThatWasNotUnlinkedIsNotWrittenOver() throws IOException {
+        RealDisk disk = RealDisk.at(folder);
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            checkpoint.write(rows(() -> new byte[] {1}));
+            Files.createLink(folder.resolve("draft-0"), find(disk, ".sst"));
+            checkpoint.write(List.of(new Written(new byte[] {2}, new byte[] {2})));
+        }
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            assertThat(checkpoint.get(new byte[] {1, 7})).containsExactly(1);
+        }
+    }
+
+    /** A folder can be opened and not read, like a file with a bad sector. */
+    @Test
+    void aFailedReadIsToldFromOtherFailures() throws IOException {
+        RealDisk disk = RealDisk.at(folder);
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            checkpoint.write(rows(() -> new byte[] {1}));
+        }
+        Path file = find(disk, "MANIFEST");
+        Files.delete(file);
+        Files.createDirectory(file);
+        assertThatThrownBy(() -> new RocksCheckpoints().inspect(disk)).isInstanceOf(UnreadableException.class);
+    }
+
+    private static Path find(RealDisk disk, String kind) {
+        return disk.path()
+                .resolve(disk.list().stream()
+                        .filter(name -> name.contains(kind))
+                        .findFirst()
+                        .orElseThrow());
     }
 
     private static List<Written> rows(Supplier<byte[]> values) {

@@ -158,6 +158,7 @@ final class Mount implements Disk {
                 throw SimulatedDisk.full();
             }
             file().write(start, bytes, length);
+            // The zeros that a log writes ahead are part of a longer array.
             if (isLog && bytes.length == length) {
                 disk.wroteLog(file(), start, length);
             }
