@@ -1,8 +1,5 @@
 package dev.vatline.log;
 
-import dev.vatline.log.store.DamageException;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.inject.SlowDisk;
@@ -18,7 +15,6 @@ import java.util.Set;
 
 /** A node's folder on a real disk, locked against other processes and marked with whose it is. */
 public final class DataFolder implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DataFolder.class);
     private static final String OWNER_FILE = "owner";
 
     /** Closing any channel of a file drops the process's lock on it, so a second one must never be opened. */
@@ -28,24 +24,23 @@ public final class DataFolder implements AutoCloseable {
     private final FileChannel lock;
     private final Storage storage;
 
-    private DataFolder(RealDisk disk, RocksCheckpoints checkpoints, FileChannel lock) {
+    private DataFolder(RealDisk disk, FileChannel lock) {
         this.path = disk.path();
         this.lock = lock;
-        this.storage = new Storage(SlowDisk.ifInjected(disk), checkpoints);
+        this.storage = new Storage(SlowDisk.ifInjected(disk), new RocksCheckpoints());
     }
 
     /**
-     * Locks the folder, makes it if it is absent, and tries all that a replica will need of it.
+     * Locks the folder, and makes it if it is absent.
      *
      * @param cluster what tells this cluster from any other
-     * @throws IllegalStateException if another process has the folder, it belongs to another cluster or node, or it
-     *     cannot hold checkpoints
+     * @throws IllegalStateException if another process has the folder, or it belongs to another cluster or node
      */
     public static DataFolder open(Path path, String cluster, String node) {
-        DataFolder folder = lock(path, new RocksCheckpoints());
+        DataFolder folder = lock(path);
         try {
             folder.claim("node " + node + " of cluster " + cluster);
-            folder.tryOut();
+            folder.storage.deleteLeftovers();
             return folder;
         } catch (RuntimeException e) {
             folder.close();
@@ -68,7 +63,7 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static DataFolder lock(Path given, RocksCheckpoints checkpoints) {
+    private static DataFolder lock(Path given) {
         try {
             Path path = RealDisk.at(given).path().toRealPath();
             FileChannel channel = FileChannel.open(
@@ -78,7 +73,7 @@ public final class DataFolder implements AutoCloseable {
                 throw inUse(path);
             }
             OPEN_HERE.add(path);
-            return new DataFolder(new RealDisk(path), checkpoints, channel);
+            return new DataFolder(new RealDisk(path), channel);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot lock the data folder " + given + ": " + e, e);
         }
@@ -93,20 +88,6 @@ public final class DataFolder implements AutoCloseable {
 
     private static IllegalStateException inUse(Path path) {
         return new IllegalStateException("the data folder " + path + " is in use by another node");
-    }
-
-    /** A node that has replicas starts all the same. Its disk may only be full, and they go on when it has room. */
-    private void tryOut() {
-        try {
-            storage.deleteLeftovers();
-            storage.tryCheckpoint();
-        } catch (UncheckedIOException | DamageException e) {
-            String problem = "the data folder " + path + " cannot hold a checkpoint: " + e.getMessage();
-            if (storage.groups().isEmpty()) {
-                throw new IllegalStateException(problem, e);
-            }
-            LOGGER.error("Starting, although {}", problem);
-        }
     }
 
     /** A mark that is damaged is written anew, so that one bad sector does not keep the replicas from their repair. */

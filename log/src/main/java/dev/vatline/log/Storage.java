@@ -1,5 +1,7 @@
 package dev.vatline.log;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.vatline.log.store.Mark;
 import dev.vatline.log.store.Checkpoint;
 import java.io.UncheckedIOException;
@@ -16,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Where a node keeps its replicas, and small files of its own. {@link DataFolder} gives the real one. */
 public record Storage(Disk disk, Checkpoints checkpoints) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Storage.class);
     private static final String REPLICA_PREFIX = "replica-";
     private static final String DELETED_PREFIX = "deleted-";
     private static final String PROBE_PREFIX = "probe-";
-    private static final String TRIAL = PROBE_PREFIX + "checkpoint";
 
     /** Earlier releases unpacked RocksDB's library here. */
-    private static final String LEFTOVER = "(deleted|probe)-[0-9]+|" + TRIAL + "|librocksdbjni.*";
+    private static final String LEFTOVER = "(deleted|probe)-[0-9]+|librocksdbjni.*";
 
     private static final int PROBE_PARTS = 4;
     private static final int SMALL_FILE_VERSION = 1;
@@ -58,19 +60,10 @@ public record Storage(Disk disk, Checkpoints checkpoints) {
 
     /** Deletes what a crash may have left beside the replicas. Blocks, and comes before any replica is opened. */
     void deleteLeftovers() {
-        disk.list().stream().filter(name -> name.matches(LEFTOVER)).forEach(disk::delete);
-    }
-
-    /** Writes a checkpoint and reads it back, and so throws now if a replica's first checkpoint would. Blocks. */
-    void tryCheckpoint() {
         try {
-            Disk folder = disk.folder(TRIAL);
-            try (Checkpoint checkpoint = checkpoints.open(folder)) {
-                checkpoint.write(List.of(Mark.origin(List.of(0)).toChange()));
-                Mark.of(checkpoint);
-            }
-        } finally {
-            disk.delete(TRIAL);
+            disk.list().stream().filter(name -> name.matches(LEFTOVER)).forEach(disk::delete);
+        } catch (UncheckedIOException e) {
+            LOGGER.warn("Cannot tidy {}: {}", disk, e.getMessage());
         }
     }
 

@@ -151,8 +151,16 @@ final class RealDiskTest {
     @Test
     void aNewFolderThatCannotHoldACheckpointIsRefusedAtOnce() {
         try (Volume volume = Volume.mount(folder, "size=16k")) {
-            assertThatThrownBy(() -> DataFolder.open(volume.path(), "tidewater", "east-1"))
+            assertThatThrownBy(() -> CheckpointTrial.start(volume.path()).require())
                     .hasMessageContainingAll("cannot hold a checkpoint", "No space left");
+        }
+    }
+
+    @Test
+    void aVolumeThatForbidsRunningCodeCanHoldCheckpoints() {
+        try (Volume volume = Volume.mount(folder, "noexec")) {
+            CheckpointTrial.start(volume.path()).require();
+            assertThat(volume.path()).isEmptyDirectory();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.log.CheckpointTrial;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
 import java.nio.file.Path;
@@ -33,8 +34,10 @@ public final class NodeMain {
     /** Returns only when the node has been drained and removed. Throws if the map contradicts its file. */
     public static void run(NodeConfig config) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::crash);
+        CheckpointTrial trial = CheckpointTrial.start(config.data());
         try (NodeProcess process = NodeProcess.start(config)) {
             Runtime.getRuntime().addShutdownHook(new Thread(process::close, "vatline-stop"));
+            trial.require();
             var over = new CompletableFuture<Optional<String>>();
             process.node().self.requireRegion(config.region(), why -> over.complete(Optional.of(why)));
             process.node().whenRemoved(() -> over.complete(Optional.empty()));

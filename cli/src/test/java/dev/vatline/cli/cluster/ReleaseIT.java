@@ -46,7 +46,8 @@ class ReleaseIT {
     @Timeout(600)
     void aClusterIsStartedBrokenBackedUpAndRestored() throws Exception {
         assertThat(vatline.run("status").output()).contains("no local cluster is running");
-        vatline.succeed("cluster up --nodes 3 --spread --delay 2");
+        // Nodes need no temporary folder to run RocksDB's library from.
+        vatline.succeed("cluster up --nodes 3 --spread --delay 2 --java-option=-Djava.io.tmpdir=/proc");
         assertThat(vatline.run("cluster up").output()).contains("already running");
         LocalCluster cluster = LocalCluster.open(folder.resolve("cluster"));
         assertThat(deposit(cluster)).isEqualTo(1);

@@ -18,23 +18,19 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 
-/** Checkpoints in RocksDB: one database for each, and one cache and one set of threads for all. */
+/**
+ * Checkpoints in RocksDB: one database for each, and one cache and one set of threads for all. RocksDB is not loaded
+ * until it is needed.
+ */
 public final class RocksCheckpoints implements Checkpoints {
     private static final long CACHE_BYTES = 64 << 20;
     private static final int READ_BYTES = 256 << 10;
 
     private static @Nullable Options shared;
 
-    private final Options options;
-
-    /** Loads RocksDB, and throws {@link IllegalStateException} if it cannot. */
-    public RocksCheckpoints() {
-        options = sharedOptions();
-    }
-
     @Override
     public Contents inspect(Disk folder) {
-        return RocksCheckpoint.inspect(real(folder), options);
+        return RocksCheckpoint.inspect(real(folder), options());
     }
 
     @Override
@@ -50,7 +46,7 @@ public final class RocksCheckpoints implements Checkpoints {
 
     @Override
     public Checkpoint open(Disk folder) {
-        return RocksCheckpoint.open(real(folder), options);
+        return RocksCheckpoint.open(real(folder), options());
     }
 
     /** RocksDB opens its own files, so it needs the real folder beneath an injected one. */
@@ -58,7 +54,7 @@ public final class RocksCheckpoints implements Checkpoints {
         return (RealDisk) (folder instanceof SlowDisk slow ? slow.disk() : folder);
     }
 
-    private static synchronized Options sharedOptions() {
+    private static synchronized Options options() {
         if (shared == null) {
             RocksLibrary.load();
             shared = newOptions(new LRUCache(CACHE_BYTES, 4, false, 0.5));
