@@ -53,7 +53,8 @@ final class NodeJvm {
         if (isCrowd(plan.nodes(), Runtime.getRuntime().availableProcessors())) {
             options.addAll(CROWD_OPTIONS);
         }
-        // The launcher gives this JVM its native libraries and its ahead-of-time cache, which fits any JVM with the same class path.
+        // The launcher gives this JVM its native libraries and its ahead-of-time cache, which fits any JVM with the
+        // same class path.
         // A JVM that was told to spend less on compiling, as the tests' are, wants the same of its nodes.
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> INHERITED_OPTIONS.matcher(option).lookingAt())

@@ -1,21 +1,21 @@
 package dev.vatline.log;
 
 import dev.vatline.base.Encoder;
-import org.rocksdb.RocksDB;
-import java.net.URI;
-import java.io.File;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import dev.vatline.log.store.RocksCheckpoints;
 import dev.vatline.platform.disk.RealDisk;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDB;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -46,14 +46,19 @@ public final class CheckpointTrial {
                 "-Xmx32m",
                 "-XX:+UseSerialGC",
                 "-Xint",
-                "-XX:-UsePerfData", "-Dslf4j.internal.verbosity=ERROR", "-cp", classPath()));
+                "-XX:-UsePerfData",
+                "-Dslf4j.internal.verbosity=ERROR",
+                "-cp",
+                classPath()));
         for (String property : List.of("java.library.path", "java.io.tmpdir")) {
             command.add("-D" + property + "=" + System.getProperty(property));
         }
         command.addAll(List.of(CheckpointTrial.class.getName(), folder.toString()));
         try {
             return new CheckpointTrial(
-                    data, isNew, new ProcessBuilder(command).redirectErrorStream(true).start());
+                    data,
+                    isNew,
+                    new ProcessBuilder(command).redirectErrorStream(true).start());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot start a process to try the data folder " + data + ": " + e, e);
         }

@@ -16,7 +16,6 @@ import dev.vatline.log.raft.Timing;
 import dev.vatline.log.rejoin.LoneVoterCheck;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.VoteFloor;
-import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;
 import dev.vatline.platform.Loop;
 import java.util.ArrayDeque;

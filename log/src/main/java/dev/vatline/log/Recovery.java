@@ -1,22 +1,22 @@
 package dev.vatline.log;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import dev.vatline.log.store.Drafts;
-import dev.vatline.log.store.Checkpoints;
-import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.store.Checkpoint;
+import dev.vatline.log.store.Checkpoints;
 import dev.vatline.log.store.DamageException;
+import dev.vatline.log.store.Drafts;
 import dev.vatline.log.store.Mark;
 import dev.vatline.platform.disk.Disk;
+import dev.vatline.platform.disk.UnreadableException;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a replica found in its folder: a checkpoint, and as much of the log after it as is intact. Nothing that is
@@ -189,7 +189,8 @@ final class Recovery {
         files.setAside(prefix);
         otherCheckpoints().forEach(name -> folder.rename(name, prefix + name));
         folder.sync();
-        LOGGER.warn("The damaged files are kept in {} as {}*. Delete them when they are of no more use", folder, prefix);
+        LOGGER.warn(
+                "The damaged files are kept in {} as {}*. Delete them when they are of no more use", folder, prefix);
     }
 
     private void inspectCheckpoint(boolean hasFailedRead) {

@@ -1,20 +1,18 @@
 package dev.vatline.log;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.vatline.log.store.Mark;
-import dev.vatline.log.store.Checkpoint;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.log.store.Checkpoints;
 import dev.vatline.platform.disk.Disk;
+import dev.vatline.platform.disk.UnreadableException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Where a node keeps its replicas, and small files of its own. {@link DataFolder} gives the real one. */
 public record Storage(Disk disk, Checkpoints checkpoints) {

@@ -3,12 +3,9 @@ package dev.vatline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.base.Rows.Row;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.platform.disk.RealDisk;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.vatline.base.Rows.Row;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,14 +103,16 @@ final class RealDiskTest {
             replica.await(status -> status.checkpointIndex() > 0 && status.logBytes() < 400 << 10);
         }
         Path checkpoint = folder.resolve("replica-0/checkpoint-1");
-        Path manifest =
-                checkpoint.resolve(Files.readString(checkpoint.resolve("CURRENT")).strip());
+        Path manifest = checkpoint.resolve(
+                Files.readString(checkpoint.resolve("CURRENT")).strip());
         byte[] whole = Files.readAllBytes(manifest);
         Files.write(manifest, Arrays.copyOf(whole, whole.length - 1));
         List<String> files = new RealDisk(checkpoint).list();
 
         try (RealReplica replica = RealReplica.alone(folder, SMALL)) {
-            if (replica.await(status -> status.role() == Role.LEADER || status.role() == Role.WAITING).role() == Role.WAITING) {
+            if (replica.await(status -> status.role() == Role.LEADER || status.role() == Role.WAITING)
+                            .role()
+                    == Role.WAITING) {
                 assertThat(replica.call(replica.replica::overrideGate)).isFalse();
                 assertThat(new RealDisk(checkpoint).list()).isEqualTo(files);
                 Files.write(manifest, whole);
@@ -143,7 +142,8 @@ final class RealDiskTest {
 
                 Files.delete(filler);
                 replica.await(status -> status.checkpointIndex() > 0);
-                assertThat(replica.<byte[]>read(rows -> rows.get(new byte[] {1, 83}))).isEqualTo(value);
+                assertThat(replica.<byte[]>read(rows -> rows.get(new byte[] {1, 83})))
+                        .isEqualTo(value);
             }
         }
     }

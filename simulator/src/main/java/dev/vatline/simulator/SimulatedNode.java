@@ -162,6 +162,24 @@ public final class SimulatedNode {
         disk.setFull(isFull);
     }
 
+    /** Fills its disk but for this much, until {@code fillDisk(false)}. */
+    public void leaveRoom(long bytes) {
+        note("has " + bytes + " bytes of room on its disk");
+        disk.leaveRoom(bytes);
+    }
+
+    public void failUnlinks(boolean isFailing) {
+        note(isFailing ? "fails to delete files" : "can delete files again");
+        disk.failUnlinks(isFailing);
+    }
+
+    /** Crashes, and reads the last frame that it logged wrongly until it is healed. */
+    void misreadLastWrite() {
+        crash();
+        note("misreads its last write");
+        disk.misreadLastWrite();
+    }
+
     public void failSyncs(boolean isFailing) {
         note(isFailing ? "fails its syncs" : "can sync again");
         disk.failSyncs(isFailing);
@@ -191,6 +209,8 @@ public final class SimulatedNode {
         disk.cancelCrash();
         disk.setFull(false);
         disk.failSyncs(false);
+        disk.failUnlinks(false);
+        disk.readRightly();
         setClockError(Duration.ZERO);
         resume();
         restart();

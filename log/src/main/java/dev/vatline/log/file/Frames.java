@@ -1,9 +1,9 @@
 package dev.vatline.log.file;
 
-import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.platform.disk.Disk;
+import dev.vatline.platform.disk.UnreadableException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

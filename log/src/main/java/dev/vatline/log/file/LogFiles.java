@@ -1,7 +1,5 @@
 package dev.vatline.log.file;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.vatline.log.raft.Entry;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.Members;
@@ -15,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A log's segments as they were found, and what they hold after a checkpoint. Every method blocks. */
 public final class LogFiles {

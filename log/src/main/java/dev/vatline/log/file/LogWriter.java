@@ -81,7 +81,8 @@ public final class LogWriter implements Persistence {
         this.writeStartNanos = scope.nowNanos();
         this.progressNanos = writeStartNanos;
         // Their room may be just what a full disk needs.
-        AutoCloseable _ = scope.own(() -> spares.forEach(spare -> folder.delete(spare.name().toString())));
+        AutoCloseable _ = scope.own(
+                () -> spares.forEach(spare -> folder.delete(spare.name().toString())));
     }
 
     @Override

@@ -1,12 +1,8 @@
 package dev.vatline.log.store;
 
-import java.util.HashSet;
-import org.rocksdb.LiveFileMetaData;
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.platform.disk.RealDisk;
+import dev.vatline.platform.disk.UnreadableException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -15,12 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -68,8 +68,8 @@ final class RocksCheckpoint implements Checkpoint {
         if (tables.isEmpty()) {
             return new Checkpoints.Contents(null, false);
         }
-        try (RocksCheckpoint checkpoint =
-                new RocksCheckpoint(folder, shared, RocksDB.openReadOnly(shared, folder.path().toString()))) {
+        try (RocksCheckpoint checkpoint = new RocksCheckpoint(
+                folder, shared, RocksDB.openReadOnly(shared, folder.path().toString()))) {
             for (LiveFileMetaData listed : checkpoint.database.getLiveFilesMetaData()) {
                 String name = Path.of(listed.fileName()).getFileName().toString();
                 if (!tables.remove(name) || folder.path().resolve(name).toFile().length() != listed.size()) {

@@ -1,11 +1,8 @@
 package dev.vatline.log.store;
 
-import dev.vatline.platform.inject.SlowDisk;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.RealDisk;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
+import dev.vatline.platform.inject.SlowDisk;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -14,9 +11,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 
 /**
  * Checkpoints in RocksDB: one database for each, and one cache and one set of threads for all. RocksDB is not loaded

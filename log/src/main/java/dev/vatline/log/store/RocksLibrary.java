@@ -26,7 +26,8 @@ final class RocksLibrary {
         } catch (IOException | RuntimeException | UnsatisfiedLinkError e) {
             throw new IllegalStateException(
                     "cannot load RocksDB's library from java.library.path, or unpack and run it in " + temporary
-                            + ". Give -Djava.io.tmpdir a writable folder that is not mounted noexec (" + e.getMessage() + ")",
+                            + ". Give -Djava.io.tmpdir a writable folder that is not mounted noexec (" + e.getMessage()
+                            + ")",
                     e);
         } finally {
             if (isMade) {

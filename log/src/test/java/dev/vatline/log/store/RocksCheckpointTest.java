@@ -3,12 +3,10 @@ package dev.vatline.log.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.vatline.platform.disk.UnreadableException;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.vatline.platform.disk.RealDisk;
+import dev.vatline.platform.disk.UnreadableException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.vatline.simulator.machine;
 
-import dev.vatline.log.store.Mark;
-import dev.vatline.log.store.Drafts;
-import dev.vatline.log.store.Checkpoints;
 import dev.vatline.log.store.Checkpoint;
+import dev.vatline.log.store.Checkpoints;
+import dev.vatline.log.store.Drafts;
+import dev.vatline.log.store.Mark;
 import dev.vatline.platform.disk.Disk;
 import java.util.List;
 import java.util.NavigableMap;
@@ -56,7 +56,8 @@ final class Mount implements Disk {
     @Override
     public File open(String name) {
         Inode found = folder.get(name);
-        return new OpenFile((SimulatedFile) (found != null ? found : make(name, new SimulatedFile())), name.startsWith("log-"));
+        return new OpenFile(
+                (SimulatedFile) (found != null ? found : make(name, new SimulatedFile())), name.startsWith("log-"));
     }
 
     private Checkpoint checkpoint() {

@@ -1,7 +1,7 @@
 package dev.vatline.simulator.machine;
 
-import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.log.Storage;
+import dev.vatline.platform.disk.UnreadableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.random.RandomGenerator;

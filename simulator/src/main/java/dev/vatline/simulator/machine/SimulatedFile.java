@@ -1,10 +1,10 @@
 package dev.vatline.simulator.machine;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A file's bytes as a program sees them, and as the platter holds them. They differ by sectors not yet synced. */
 final class SimulatedFile implements Inode {

@@ -106,7 +106,8 @@ final class SimulatedRows implements Inode {
 
     @Override
     public boolean hidesDamage() {
-        return rows.values().stream().anyMatch(value -> Arrays.equals(value, DAMAGED) || Arrays.equals(value, UNREADABLE));
+        return rows.values().stream()
+                .anyMatch(value -> Arrays.equals(value, DAMAGED) || Arrays.equals(value, UNREADABLE));
     }
 
     @Override

@@ -2,17 +2,17 @@ package dev.vatline.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import dev.vatline.log.file.LogFiles;
-import dev.vatline.platform.disk.Disk;
-import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
 import dev.vatline.log.ReplicaStatus;
+import dev.vatline.log.file.LogFiles;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.platform.Loop;
+import dev.vatline.platform.disk.Disk;
+import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
+import java.util.List;
 
 /** One simulated machine, with a replica that writes to the ledger when it leads. */
 final class Machine implements Replica.Listener {
@@ -58,7 +58,8 @@ final class Machine implements Replica.Listener {
                 .filter(name -> name.endsWith(".draft")
                         || (name.startsWith("checkpoint-")
                                 && (Long.parseLong(name.substring("checkpoint-".length())) > generation
-                                        || folder.folder(name).list().stream().anyMatch(file -> file.startsWith("draft")))))
+                                        || folder.folder(name).list().stream()
+                                                .anyMatch(file -> file.startsWith("draft")))))
                 .toList();
     }
 

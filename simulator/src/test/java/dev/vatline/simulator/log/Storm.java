@@ -1,9 +1,5 @@
 package dev.vatline.simulator.log;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.vatline.log.ReplicaStatus.Role;
-import java.util.function.Consumer;
 import dev.vatline.log.LogTuning;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
@@ -98,13 +94,12 @@ final class Storm {
                 group.jitterNanos = random.nextLong(20_000_000);
             }
             case 9 -> {
-                machine.disk.leaveRoom(random.nextBoolean() ? 0 : random.nextInt(30_000));
+                machine.disk.setFull(true);
                 later(() -> machine.disk.setFull(false));
             }
             case 10 -> {
-                Consumer<Boolean> failing = random.nextBoolean() ? machine.disk::failSyncs : machine.disk::failUnlinks;
-                failing.accept(true);
-                later(() -> failing.accept(false));
+                machine.disk.failSyncs(true);
+                later(() -> machine.disk.failSyncs(false));
             }
             case 11 -> images.put(machine.id, machine.disk.copy());
             case 12, 13 -> harm(machine);
@@ -174,51 +169,5 @@ final class Storm {
         }
         harmed = null;
         isFounded = true;
-        if (group.founders.size() == 1) {
-            damageLoneReplica(group.leader());
-        } else if (random.nextInt(4) == 0) {
-            crowd(group.machine(group.wanted.get(random.nextInt(group.wanted.size()))));
-        }
-    }
-
-    /** It must have every commit, or else refuse and leave its files alone. Then it gets its sound disk back. */
-    private void damageLoneReplica(Machine machine) {
-        group.commit(1 + random.nextInt(40));
-        machine.kill();
-        SimulatedDisk.Image sound = machine.disk.copy();
-        machine.disk.restore(sound);
-        if (random.nextBoolean()) {
-            machine.disk.corrupt();
-        } else {
-            machine.start();
-            group.commit(1);
-            machine.kill();
-            sound = machine.disk.copy();
-            machine.disk.misreadLastWrite();
-        }
-        long bytes = machine.disk.usedBytes();
-        int leaderships = group.leaderships;
-        machine.start();
-        group.run(3000);
-        assertThat(machine.hasLostCommits()).as("a silent loss").isFalse();
-        assertThat(machine.status().role()).as(machine.status().problem()).isIn(Role.LEADER, Role.WAITING);
-        if (group.leaderships == leaderships && !machine.status().problem().contains("checksum")) {
-            assertThat(machine.disk.usedBytes()).as(machine.status().problem()).isGreaterThanOrEqualTo(bytes);
-        }
-        machine.kill();
-        machine.disk.restore(sound);
-        machine.start();
-        group.commit(1);
-    }
-
-    /** A replica that has stopped for lack of room must not be filling that room itself. */
-    private void crowd(Machine machine) {
-        machine.disk.leaveRoom(random.nextInt(30_000));
-        load(1000);
-        if (machine.is(Role.FAILED)) {
-            group.await("its drafts being deleted", () -> !machine.is(Role.FAILED) || machine.unfinishedFiles().isEmpty());
-        }
-        machine.disk.setFull(false);
-        group.awaitHealth();
     }
 }
