@@ -45,5 +45,7 @@ spared until it has run again, and 398 turns with 512 MiB on two cores then kill
 
 Before that, three runs hung and one JVM crashed. None was caught in the act, so their cause is not known.
 
+The race was later ended by [metering those turns too](errors-in-turns.md#class-path-programs).
+
 A note on disk that names the running turn would be certain, but each replica would die once to write it. The JVM's allocation sampler runs on the turn's own thread, but
 cannot throw into it.
