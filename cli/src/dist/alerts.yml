@@ -30,6 +30,10 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "A sender on {{ $labels.instance }} is {{ $labels.state }}. Run vatline vats --by backlog." }
+      - alert: VatlineParkedTurns
+        expr: vatline_table_entries{table="parked_turns"} > 0
+        labels: { severity: critical }
+        annotations: { summary: "A fault in a program has stopped objects in kernel {{ $labels.kernel }}. Run vatline parked." }
       - alert: VatlineUnobservedFailures
         expr: vatline_table_entries{table="failures"} > 0
         labels: { severity: warning }

@@ -8,6 +8,7 @@ import dev.vatline.cli.admin.InspectCommand;
 import dev.vatline.cli.admin.NodeCommand;
 import dev.vatline.cli.admin.NodesCommand;
 import dev.vatline.cli.admin.OverrideCommand;
+import dev.vatline.cli.admin.ParkedCommand;
 import dev.vatline.cli.admin.PromisesCommand;
 import dev.vatline.cli.admin.RestoreCommand;
 import dev.vatline.cli.admin.StatusCommand;
@@ -64,6 +65,7 @@ public final class Main {
             InspectCommand.class,
             BreakCommand.class,
             CyclesCommand.class,
+            ParkedCommand.class,
             FailuresCommand.class,
             NodesCommand.class,
             OverrideCommand.class,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import dev.vatline.kernel.rig.Plan;
 import dev.vatline.kernel.rig.RandomRun;
+import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Punctuality;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,6 +29,17 @@ class RandomRunsTest {
     @MethodSource("batches")
     void everyPromiseHoldsInBadWeather(int batch) {
         LongStream.range(0, BATCH).parallel().forEach(seed -> passed(Plan.of(seed + (long) batch * BATCH)));
+    }
+
+    @Test
+    void everyPromiseHoldsWhileTurnsAreParkedRetriedAndFailed() {
+        long parked = LongStream.range(0, SEEDS / 4)
+                .parallel()
+                .mapToObj(seed -> passed(Plan.of(seed).withBugs()))
+                .flatMap(run -> run.history().stream())
+                .filter(step -> step.events().stream().anyMatch(Event.Parked.class::isInstance))
+                .count();
+        assertThat(parked).isGreaterThan(SEEDS);
     }
 
     @Test

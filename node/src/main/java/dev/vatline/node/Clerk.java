@@ -4,7 +4,6 @@ import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
-import dev.vatline.node.admin.AdminReply.KernelFailures;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Reading;
 import dev.vatline.node.charter.Amendment;
@@ -14,7 +13,6 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.platform.wire.ClusterMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,11 +35,7 @@ final class Clerk {
             case AdminRequest.Status _ ->
                 node.report(report -> reply.accept(
                         report.node() == ClusterMap.NOBODY ? NOT_A_MEMBER : new AdminReply.Report(report)));
-            case AdminRequest.ListFailures _ -> listFailures(reply);
-            case AdminRequest.Retry(int kernel, long failure) ->
-                change(kernel, k -> k.retry(failure), "there is no such failure, or it cannot be retried", reply);
-            case AdminRequest.Dismiss(int kernel, long failure) ->
-                change(kernel, k -> k.dismiss(failure), "there is no such failure", reply);
+            case AdminRequest.Decide decide -> decide(decide, reply);
             case AdminRequest.Examine(int kernel, Query query) ->
                 withDriver(kernel, reply, driver -> Reading.start(driver, node.shardOf(kernel).loop, query, reply));
             case AdminRequest.Break(int kernel, Breakage order) ->
@@ -70,17 +64,20 @@ final class Clerk {
                 parts -> reply.accept(AdminReply.Spans.merge(request, parts)));
     }
 
-    private void listFailures(Consumer<AdminReply> reply) {
-        node.<List<KernelFailures>>onEachShard(
-                (shard, done) -> {
-                    List<KernelFailures> found = new ArrayList<>();
-                    for (KernelDriver driver : shard.drivers()) {
-                        driver.tell(kernel -> found.add(new KernelFailures(driver.id(), kernel.failures())));
-                    }
-                    done.accept(found);
-                },
-                parts -> reply.accept(new AdminReply.Failures(
-                        0, parts.stream().flatMap(List::stream).toList())));
+    private void decide(AdminRequest.Decide request, Consumer<AdminReply> reply) {
+        if (request.ids().length > AdminRequest.Decide.MOST_IDS) {
+            reply.accept(new AdminReply.Refused("a request can name at most " + AdminRequest.Decide.MOST_IDS + " ids"));
+            return;
+        }
+        int[] count = {0};
+        Predicate<Kernel> change = kernel -> {
+            count[0] = request.apply(kernel);
+            return true;
+        };
+        withDriver(
+                request.kernel(),
+                reply,
+                driver -> driver.change(change, _ -> reply.accept(new AdminReply.Decided(count[0]))));
     }
 
     private void change(int kernel, Predicate<Kernel> change, String otherwise, Consumer<AdminReply> reply) {

@@ -51,6 +51,9 @@ public sealed interface Event {
     /** The vat withdrew a wait that had not woken it. */
     record Cancelled(String id) implements Event {}
 
+    /** The turn for a message or a wait was undone by a fault, and is to run again before the object's others. */
+    record Parked(String id, Ref object) implements Event {}
+
     /** Someone asked for a vat to be ended. From some moment on, its calls and waits may come to nothing. */
     record Ended(String vat) implements Event {}
 

@@ -26,6 +26,7 @@ public final class Oracle {
         Order.check(facts, Causality.sort(facts, violations::add), violations::add);
         Results.check(facts, violations::add);
         Waits.check(facts, violations::add);
+        ParkedObjects.check(facts, violations::add);
         checkBooks(history, violations);
         return violations;
     }

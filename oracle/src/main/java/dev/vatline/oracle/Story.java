@@ -79,6 +79,7 @@ public final class Story {
             case Event.Ended(String vat) -> "ends " + vat;
             case Event.MayBePaced _ -> "lowers the soft limit";
             case Event.MayBeCut _ -> "lowers the hard cap";
+            case Event.Parked(String id, Ref object) -> "has " + id + " parked at " + object;
             case Event.Renewed(Ref ref) -> "renews " + ref;
             case Event.Minted(long cents) -> "mints " + cents;
             case Event.Balance(String account, long cents) -> "has " + cents + " cents in " + account;

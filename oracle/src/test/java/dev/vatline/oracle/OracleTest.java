@@ -30,6 +30,18 @@ class OracleTest {
     }
 
     @Test
+    void rejectsATurnThatOvertakesAParkedOneAndAParkedTurnThatNeverRuns() {
+        Step sends = turn("ann", sent("m1", ACCOUNT));
+        Step others = turn("bob", sent("m2", ACCOUNT));
+        Step parks = turn("bank", new Event.Parked("m1", ACCOUNT));
+        Step first = turn("bank", got("m1", ACCOUNT));
+        Step second = turn("bank", got("m2", ACCOUNT));
+        assertThat(broken(sends, others, parks, parks, first, second)).isEmpty();
+        assertThat(broken(sends, others, parks, second, first)).containsExactly(Rule.ORDER);
+        assertThat(broken(sends, parks)).containsExactly(Rule.EXACTLY_ONCE);
+    }
+
+    @Test
     void rejectsADuplicate() {
         assertThat(broken(SEND, RUN, RUN)).containsExactly(Rule.EXACTLY_ONCE);
     }

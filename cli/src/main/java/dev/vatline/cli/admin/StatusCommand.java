@@ -60,6 +60,7 @@ public final class StatusCommand implements Callable<Integer> {
             long mapVersion,
             boolean serving,
             List<String> problems,
+            List<String> waitingWork,
             List<String> notices,
             List<NodeRow> nodes,
             List<KernelRow> kernels) {}
@@ -70,7 +71,8 @@ public final class StatusCommand implements Callable<Integer> {
     @Option(
             names = "--wait",
             paramLabel = "SECONDS",
-            description = "First wait up to this long for nothing to be wrong.")
+            description =
+                    "First wait up to this long for the nodes to be in order. Parked turns and failures then leave the exit code 0.")
     private long waitSeconds;
 
     @Option(names = "--all", description = "Show every row, however large the cluster is.")
@@ -93,7 +95,9 @@ public final class StatusCommand implements Callable<Integer> {
         } else {
             print(status);
         }
-        return !status.serving ? 1 : status.problems.isEmpty() ? 0 : DEGRADED;
+        // A script that waits is about to stop a node, and a program's fault is no reason not to.
+        boolean needsAttention = !status.problems.isEmpty() || (waitSeconds == 0 && !status.waitingWork.isEmpty());
+        return !status.serving ? 1 : needsAttention ? DEGRADED : 0;
     }
 
     private static Status digest(AdminReply.Reports reports) {
@@ -104,6 +108,7 @@ public final class StatusCommand implements Callable<Integer> {
                 map.version(),
                 health.isServing(),
                 health.problems(),
+                health.waitingWork(),
                 health.notices(),
                 map.nodes().stream()
                         .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
@@ -139,11 +144,16 @@ public final class StatusCommand implements Callable<Integer> {
     private void print(Status status) {
         String verdict = !status.serving
                 ? "is NOT SERVING"
-                : status.problems.isEmpty() ? "is healthy" : "is serving, but degraded";
+                : !status.problems.isEmpty()
+                        ? "is serving, but degraded"
+                        : status.waitingWork.isEmpty()
+                                ? "is healthy"
+                                : "is serving, but has work that needs an operator";
         System.out.printf(
                 "Cluster %s %s: nodes %d, kernels %d, map version %d.%n",
                 status.cluster, verdict, status.nodes.size(), status.kernels.size(), status.mapVersion);
         int most = all ? Integer.MAX_VALUE : MOST_ROWS;
+        status.waitingWork.forEach(work -> System.out.println("  " + work));
         status.problems.stream().limit(most).forEach(problem -> System.out.println("  " + Labels.printable(problem)));
         status.notices.stream().limit(most).forEach(notice -> System.out.println("  Note: " + notice));
         Columns nodes = new Columns("NODE", "REGION", "ADDRESS", "STATE", "LEADS", "CLIENTS", "VERSION", "UP FOR");
@@ -160,7 +170,16 @@ public final class StatusCommand implements Callable<Integer> {
                     report == null ? null : Words.time(report.vitals().uptimeMillis()));
         });
         Columns kernels = new Columns(
-                "KERNEL", "LEADER", "REPLICAS", "VATS", "OBJECTS", "PROMISES", "HELD", "UNACKNOWLEDGED", "FAILURES");
+                "KERNEL",
+                "LEADER",
+                "REPLICAS",
+                "VATS",
+                "OBJECTS",
+                "PROMISES",
+                "HELD",
+                "UNACKNOWLEDGED",
+                "FAILURES",
+                "PARKED");
         status.kernels.stream().limit(most).forEach(kernel -> add(kernel, kernels));
         System.out.print(System.lineSeparator() + nodes + System.lineSeparator() + kernels);
         printSlowed(status, most);
@@ -204,7 +223,8 @@ public final class StatusCommand implements Callable<Integer> {
                     census.places(),
                     census.heldFrames(),
                     census.unacknowledgedFrames(),
-                    census.failures());
+                    census.failures(),
+                    census.parkedTurns());
         }
     }
 }

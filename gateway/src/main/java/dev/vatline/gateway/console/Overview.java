@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the console shows of a cluster. It grows by one short row for each node, and nothing else in it grows. */
@@ -49,7 +50,8 @@ public record Overview(
     public static Overview of(AdminReply.Reports reports) {
         ClusterMap map = reports.map();
         Health health = new Health(reports);
-        List<String> problems = health.problems();
+        List<String> problems = Stream.concat(health.waitingWork().stream(), health.problems().stream())
+                .toList();
         return new Overview(
                 map.cluster(),
                 map.kernels().size(),

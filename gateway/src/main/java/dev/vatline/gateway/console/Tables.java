@@ -23,6 +23,8 @@ final class Tables {
         sizes.put("held_frames", census.heldFrames());
         sizes.put("unacknowledged_frames", census.unacknowledgedFrames());
         sizes.put("failures", census.failures());
+        sizes.put("parked_turns", census.parkedTurns());
+        sizes.put("stalled_turns", census.stalledTurns());
         return sizes;
     }
 }

@@ -86,6 +86,12 @@ public final class Exports {
         exports.remove(object, 0);
     }
 
+    /** The promise that a resolver has yet to decide, or {@link Names#NONE}. */
+    public long promiseOf(long resolver) {
+        Export export = exports.peek(resolver, 0);
+        return export == null ? Names.NONE : export.promise;
+    }
+
     /** Uses a resolver up, and returns its promise, or {@link Names#NONE} if it had been used. */
     long takePromise(long resolver) {
         Export export = exports.edit(resolver, 0);

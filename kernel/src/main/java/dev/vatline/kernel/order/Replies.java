@@ -95,15 +95,43 @@ public final class Replies {
         }
         Reply wanted = stillWanted(reply);
         Watcher watcher = wanted.watcher();
-        if (watcher != null && known.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
-            Frame watch = new Frame.Watch(name, false, watcher.past(true));
-            handles.emit(clists.use(vat, name).handle, Handles.Order.ASIDE, watch);
+        if (known.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
+            watcher = wanted.equals(Reply.NONE) ? operator() : watcher;
+            if (watcher != null) {
+                Frame watch = new Frame.Watch(name, false, watcher.past(true));
+                handles.emit(clists.use(vat, name).handle, Handles.Order.ASIDE, watch);
+            }
         } else if (watcher != null) {
             answer(watcher, carrier -> packing.answer(vat, known, carrier));
         }
         if (wanted.place() != Names.NONE) {
             places.decide(wanted.place(), resolution(vat, known), true);
         }
+    }
+
+    /** Has a failure of one of this kernel's promises reported as unobserved, if nobody holds that promise any more. */
+    public void watchIfUnwanted(long promise) {
+        Place place = places.edit(promise);
+        if (place != null && !place.isResolved() && place.isUnwanted()) {
+            places.watchers.add(place.watchers, operator());
+        }
+    }
+
+    /** Takes an answer if it is to a watch that was made for the operator, and returns whether it was. */
+    boolean takeForOperator(Frame.Resolved resolved) {
+        if (resolved.holder() != Names.systemVat(store.kernel()) || Names.isPromise(resolved.ticket())) {
+            return false;
+        }
+        transit.discard(resolved.answer().copies());
+        if (resolved.answer().outcome() instanceof Outcome.Failure failure) {
+            unobserved.accept(failure);
+        }
+        return true;
+    }
+
+    /** Watches a result that nobody else does. The system vat's own watchers have promises as their tickets. */
+    private Watcher operator() {
+        return Watcher.of(store.kernel(), Names.systemVat(store.kernel()), store.fresh(Names.Kind.RECORD));
     }
 
     /** Packs an outcome for a place in this kernel, which must take it within this step. */

@@ -163,6 +163,9 @@ public final class Router {
     private void resolved(Frame.Resolved resolved) {
         Answer answer = resolved.answer();
         transit.admit(answer.copies());
+        if (replies.takeForOperator(resolved)) {
+            return;
+        }
         if (Names.isPromise(resolved.holder())) {
             places.resolve(resolved.holder(), answer, false);
             return;

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
@@ -57,7 +58,14 @@ public final class Shortening {
             return false;
         }
         entry.lastFrame = leaveOldPath(holder, entry, outcome, isAnswer);
-        entry.via = entry.isShared && !Via.contains(via, promise) ? Via.join(new long[] {promise}, via) : via;
+        // If a waiter is parked, calls on the promise must be told apart from others to its object, to follow that
+        // waiter.
+        boolean leadsHere = !entry.waiters().isEmpty()
+                && outcome instanceof Outcome.Reference(long target)
+                && Names.maker(target) == Names.maker(holder);
+        entry.via = (entry.isShared || leadsHere) && !Via.contains(via, promise)
+                ? Via.join(new long[] {promise}, via)
+                : via;
         clists.markSettled(holder, entry, outcome);
         if (entry.cut != null && outcome instanceof Outcome.Reference(long object)) {
             clists.use(holder, object).breakWith(entry.cut);

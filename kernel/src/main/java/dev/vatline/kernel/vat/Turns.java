@@ -139,15 +139,19 @@ final class Turns {
             finish(vat, actor, continuation.asCall(), turn);
             return;
         }
-        effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
+        if (turn.resolver() != Names.NONE) {
+            protocol.replies.watchIfUnwanted(protocol.exports.promiseOf(turn.resolver()));
+        }
+        boolean hasTailCall = effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
         pacing.charge(actor, true);
-        if (turn.outcome() instanceof Outcome.Failure failure) {
-            if (turn.resolver() != Names.NONE) {
-                protocol.sending.resolve(vat.id, turn.resolver(), failure.asRan());
-            } else {
-                Continuation kept = Continuation.toRetry(actor.object(), continuation.message, actor.trace(), false);
-                failures.record(vat.id, kept, failure);
-            }
+        if (turn.outcome() instanceof Outcome.Failure failure && turn.resolver() != Names.NONE) {
+            protocol.sending.resolve(vat.id, turn.resolver(), failure.asRan());
+        } else if (turn.outcome() instanceof Outcome.Failure failure) {
+            Continuation kept = Continuation.toRetry(actor.object(), continuation.message, actor.trace(), false);
+            failures.record(vat.id, kept, failure);
+        } else if (turn.outcome() instanceof Outcome.Reference && !hasTailCall) {
+            // As for a one-way call, a promise that it returns may yet fail.
+            protocol.sending.answer(vat.id, continuation.asCall(), turn.outcome(), actor.trace());
         }
     }
 

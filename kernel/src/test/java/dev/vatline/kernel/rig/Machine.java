@@ -187,7 +187,12 @@ public final class Machine {
         Kernel recovered = Kernel.open(id, rows.copy(), programs, settings);
         recovered.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
         Census census = recovered.census();
-        if (!census.equals(kernel.census()) || !recovered.failures().equals(kernel.failures())) {
+        // With parked turns, a new leader starts by posting itself one piece of mail, which retries some of them.
+        long held = census.heldFrames() - Long.signum(census.parkedTurns());
+        String asSealed = census.toString().replaceFirst("heldFrames=[0-9]+", "heldFrames=" + held);
+        if (!asSealed.equals(kernel.census().toString())
+                || !recovered.failures().equals(kernel.failures())
+                || !recovered.parkedTurns().equals(kernel.parkedTurns())) {
             throw new AssertionError("kernel " + id + " has " + kernel.census() + " but recovers " + census);
         }
     }

@@ -12,7 +12,7 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     public static Plan of(long seed) {
         SplittableRandom dice = new SplittableRandom(~seed);
         int kernels = dice.nextInt(12) == 0 ? 1 : dice.nextInt(2, 7);
-        Set<Weather> weather = EnumSet.allOf(Weather.class);
+        Set<Weather> weather = EnumSet.complementOf(EnumSet.of(Weather.BUGS));
         weather.removeIf(
                 kind -> dice.nextInt(100) >= (kind == Weather.UNEVEN_LINKS ? 85 : kind == Weather.CUTS ? 15 : 40));
         int clients = weather.contains(Weather.CUTS) ? 0 : dice.nextInt(3);
@@ -22,6 +22,12 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     /** With fixed delays and no faults, the oracle also checks when each call arrives. */
     public Plan inFineWeather() {
         return in(EnumSet.noneOf(Weather.class)).with(temperament.without(Temperament.Habit.FAILURES));
+    }
+
+    public Plan withBugs() {
+        Set<Weather> worse = EnumSet.of(Weather.BUGS);
+        worse.addAll(weather);
+        return in(worse);
     }
 
     boolean isTimed() {

@@ -13,6 +13,7 @@ public final class Play {
     public final Delivery delivery;
     final List<Act> acts = new ArrayList<>();
     Outcome outcome = Outcome.Data.NOTHING;
+    boolean isParked;
 
     Play(Delivery delivery) {
         this.delivery = delivery;
@@ -60,6 +61,12 @@ public final class Play {
     public void await(long promise, Value message) {
         long id = delivery.fresh(Names.Kind.RECORD);
         act(new Act.Await(id, self(), message, new long[] {promise}, 1, Act.Await.NEVER));
+    }
+
+    /** Undoes the turn, as a fault in the program would. */
+    public void parks() {
+        isParked = true;
+        outcome = new Outcome.Failure(Outcome.Certainty.THREW, "Bug", "a fault", "test");
     }
 
     public void returns(long reference) {

@@ -4,6 +4,9 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.ParkedTurn;
+import dev.vatline.kernel.turn.Turn;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Oracle;
@@ -52,13 +55,7 @@ public final class RandomRun {
             settings = settings.withBlobBytes(1);
         }
         rig = new Rig(
-                plan.seed(),
-                plan.kernels(),
-                plan.weather(),
-                settings,
-                machine -> delivery -> Names.isHost(delivery.object())
-                        ? Registry.run(delivery)
-                        : VatTurn.run(journal, machine, delivery));
+                plan.seed(), plan.kernels(), plan.weather(), settings, machine -> delivery -> run(machine, delivery));
         director = new Director(rig, journal, plan);
     }
 
@@ -115,6 +112,10 @@ public final class RandomRun {
         return plan + "\n" + failure().orElse("passed");
     }
 
+    private Turn run(Machine machine, Delivery delivery) {
+        return Names.isHost(delivery.object()) ? Registry.run(delivery) : VatTurn.run(rig, journal, machine, delivery);
+    }
+
     private void play() {
         director.setUp();
         int lullAt = rig.dice.nextInt(2 * plan.temperament().ticks() + 2);
@@ -131,7 +132,7 @@ public final class RandomRun {
         rig.setCalm(true);
         do {
             rig.clock.runToRest();
-        } while (dealWithFailures());
+        } while (rig.machines.stream().filter(this::unpark).count() > 0 || dealWithFailures());
         judge();
         director.forgetAnswers();
         rig.clock.runFor(2 * HOUR_MILLIS);
@@ -153,6 +154,9 @@ public final class RandomRun {
         if (rig.strikes(Weather.CRASHES, 20)) {
             rig.machines.get(one).crash(rig.dice.nextInt(200));
         }
+        if (rig.strikes(Weather.BUGS, 60)) {
+            unpark(rig.machines.get(one));
+        }
         for (Line line : director.lines()) {
             if (rig.strikes(Weather.DISCONNECTS, 15)) {
                 line.dropConnection();
@@ -173,6 +177,9 @@ public final class RandomRun {
             return; // Pacing goes by the wall clock, so its calls are still on their way.
         }
         Leftovers.recount(rig);
+        if (rig.total(Census::stalledTurns) > 0) {
+            return; // The oracle does not count a stalled call as open.
+        }
         long limit = ENTRIES_PER_PROMISE * Oracle.openPromises(journal.steps);
         Event count = new Event.Counted("the promise tables", rig.total(Census::promiseEntries), limit);
         journal.add("the cluster", rig.clock.wallMillis(), List.of(count));
@@ -188,6 +195,18 @@ public final class RandomRun {
         long entries = rig.total(Census::promiseEntries);
         long limit = Oracle.openPromises(earlier) * 2 + recent * 3;
         journal.add("the cluster", nowMillis, List.of(new Event.Counted("the promise tables", entries, limit)));
+    }
+
+    /** Retries or fails a kernel's parked turns, and returns whether it had any. */
+    private boolean unpark(Machine machine) {
+        List<ParkedTurn> parked = machine.isUp() ? machine.kernel().parkedTurns() : List.of();
+        for (ParkedTurn turn : parked) {
+            boolean givesUp = turn.failure().type().equals(VatTurn.HOPELESS) && rig.dice.nextBoolean();
+            machine.use(kernel -> {
+                var _ = givesUp ? kernel.fail(turn.id(), "given up") : kernel.retry(turn.id());
+            });
+        }
+        return !parked.isEmpty();
     }
 
     /** A failure that nobody observed keeps its message, and so may keep a resolver that someone is waiting for. */

@@ -102,7 +102,7 @@ public final class Script {
             handler.accept(play);
         }
         return play.outcome instanceof Outcome.Failure failure
-                ? Turn.failed(failure)
+                ? play.isParked ? Turn.parked(failure) : Turn.failed(failure)
                 : new Turn(play.acts, play.outcome);
     }
 }

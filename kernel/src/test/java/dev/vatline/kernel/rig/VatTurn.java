@@ -3,12 +3,14 @@ package dev.vatline.kernel.rig;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Ref;
 import dev.vatline.oracle.Result;
 import dev.vatline.oracle.program.Actor;
 import dev.vatline.oracle.program.Stage;
 import dev.vatline.oracle.program.Voice;
 import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
 import java.util.List;
 
 /** One turn of a random program, directly on a kernel. */
@@ -20,18 +22,33 @@ final class VatTurn extends ActingVoice {
         this.delivery = delivery;
     }
 
-    static Turn run(Journal journal, Machine machine, Delivery delivery) {
+    /** The type of the failure that parks a timer which always throws. */
+    static final String HOPELESS = "Hopeless";
+
+    static Turn run(Rig rig, Journal journal, Machine machine, Delivery delivery) {
+        String vat = delivery.vatName();
+        long timeMillis = delivery.timeMillis();
+        if (rig.strikes(Weather.BUGS, 8)) {
+            List<Event> events = Actor.parked(Wording.ref(delivery.object()), Wording.data(delivery.message()));
+            machine.onCommit(() -> journal.add(vat, timeMillis, events));
+            return parked("Bug");
+        }
         VatTurn turn = new VatTurn(journal, delivery);
         try {
             Result result = Actor.run(turn.new Part(Wording.ref(delivery.object())), Wording.data(delivery.message()));
-            String vat = delivery.vatName();
-            long timeMillis = delivery.timeMillis();
             machine.onCommit(() -> journal.add(vat, timeMillis, turn.events));
             return new Turn(turn.acts, Wording.outcome(result));
         } catch (Actor.Tantrum tantrum) {
+            if (delivery.isContinuation() && rig.has(Weather.BUGS)) {
+                return parked(HOPELESS);
+            }
             return new Turn(
                     List.of(), Wording.outcome(new Result.Failure(Result.Certainty.THREW, tantrum.getMessage())));
         }
+    }
+
+    private static Turn parked(String type) {
+        return Turn.parked(new Outcome.Failure(Outcome.Certainty.THREW, type, "", ""));
     }
 
     @Override

@@ -19,5 +19,7 @@ public enum Weather {
     /** A soft limit of a message or two. */
     PACING,
     /** A hard cap of a few messages. It would end clients, so such a run has none. */
-    CUTS
+    CUTS,
+    /** Turns are parked at random, and an operator retries them. Only a run that asks for this has it. */
+    BUGS
 }

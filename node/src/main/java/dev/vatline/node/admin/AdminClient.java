@@ -106,14 +106,11 @@ public final class AdminClient {
     }
 
     private static boolean lacksLeader(AdminReply reply) {
-        return switch (reply) {
-            case AdminReply.Reports reports -> {
-                Health health = new Health(reports);
-                yield !health.isServing() || health.lead(Charter.KEEPERS) == null;
-            }
-            case AdminReply.Failures failures -> failures.kernels().size() < failures.kernelCount();
-            default -> false;
-        };
+        if (!(reply instanceof AdminReply.Reports reports)) {
+            return false;
+        }
+        Health health = new Health(reports);
+        return !health.isServing() || health.lead(Charter.KEEPERS) == null;
     }
 
     private void attempt(Pending question) {

@@ -4,13 +4,11 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.kernel.examine.Page;
-import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import dev.vatline.wire.Outcome;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -45,25 +43,8 @@ public sealed interface AdminReply {
     /** One node's part of {@link Reports}. */
     record Report(NodeReport report) implements AdminReply {}
 
-    /** The failures of one kernel, oldest first. */
-    record KernelFailures(int kernel, List<Unobserved> failures) {
-        private void write(Encoder out) {
-            out.number(kernel).list(failures, (failure, to) -> {
-                to.number(failure.id()).number(failure.timeMillis()).text(failure.vatName());
-                failure.failure().write(to.name(failure.object()));
-            });
-        }
-
-        private static KernelFailures read(Decoder in) {
-            return new KernelFailures(
-                    in.count(),
-                    in.list(from -> new Unobserved(
-                            from.number(), from.number(), from.text(), from.name(), Outcome.readFailure(from), 1)));
-        }
-    }
-
-    /** An entry for each kernel that answered, of the {@code kernelCount} that there are. */
-    record Failures(int kernelCount, List<KernelFailures> kernels) implements AdminReply {}
+    /** How many parked turns or failures an {@link AdminRequest.Decide} found and dealt with. That has committed. */
+    record Decided(int count) implements AdminReply {}
 
     record Tokens(List<Token> tokens) implements AdminReply {}
 
@@ -119,8 +100,7 @@ public sealed interface AdminReply {
                 out.list(reports.nodes, NodeReport::write);
             }
             case Report(NodeReport report) -> report.write(out.tag(4));
-            case Failures failures ->
-                out.tag(5).number(failures.kernelCount).list(failures.kernels, KernelFailures::write);
+            case Decided(int count) -> out.tag(5).number(count);
             case Tokens(List<Token> tokens) -> out.tag(6).list(tokens, Token::write);
             case Examined examined -> Records.write(examined, out.tag(32));
         }
@@ -136,7 +116,7 @@ public sealed interface AdminReply {
                 case 2 -> new Unavailable(in.text());
                 case 3 -> new Reports(ClusterMap.read(in), Seat.read(in), in.list(NodeReport::read));
                 case 4 -> new Report(NodeReport.read(in));
-                case 5 -> new Failures(in.count(), in.list(KernelFailures::read));
+                case 5 -> new Decided(in.count());
                 case 6 -> new Tokens(in.list(Token::read));
                 case 32 -> Records.read(Examined.class, in);
                 case 48 -> Part.read(in);

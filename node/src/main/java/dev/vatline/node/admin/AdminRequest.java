@@ -2,6 +2,7 @@ package dev.vatline.node.admin;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.charter.Amendment;
@@ -12,12 +13,39 @@ public sealed interface AdminRequest {
     /** Every node's report. Gets {@link AdminReply.Reports}. */
     record Status() implements AdminRequest {}
 
-    /** The failures that nobody observed, in every kernel. Gets {@link AdminReply.Failures}. */
-    record ListFailures() implements AdminRequest {}
+    /**
+     * Deals with some of a kernel's parked turns or unobserved failures, in this order. Gets {@link AdminReply.Decided}.
+     *
+     * @param reason why they are failed
+     */
+    record Decide(int kernel, Action action, long[] ids, String reason) implements AdminRequest {
+        public static final int MOST_IDS = 1000;
 
-    record Retry(int kernel, long failure) implements AdminRequest {}
+        /** Only a failure can be dismissed, and only a parked turn can be failed. */
+        public enum Action {
+            RETRY,
+            DISMISS,
+            FAIL
+        }
 
-    record Dismiss(int kernel, long failure) implements AdminRequest {}
+        public static Decide of(int kernel, Action action, long... ids) {
+            return new Decide(kernel, action, ids, "");
+        }
+
+        /** Returns how many of them were there to be dealt with. */
+        public int apply(Kernel leader) {
+            int count = 0;
+            for (long id : ids) {
+                boolean isDone = switch (action) {
+                    case RETRY -> leader.retry(id);
+                    case DISMISS -> leader.dismiss(id);
+                    case FAIL -> leader.fail(id, reason);
+                };
+                count += isDone ? 1 : 0;
+            }
+            return count;
+        }
+    }
 
     /** Lets the replicas of a group that wait at the gate go on without the members that do not answer. */
     record OverrideGate(int group) implements AdminRequest {}
@@ -72,9 +100,7 @@ public sealed interface AdminRequest {
         Encoder out = new Encoder();
         switch (this) {
             case Status _ -> out.tag(0);
-            case ListFailures _ -> out.tag(1);
-            case Retry(int kernel, long failure) -> out.tag(2).number(kernel).number(failure);
-            case Dismiss(int kernel, long failure) -> out.tag(3).number(kernel).number(failure);
+            case Decide decide -> Records.write(decide, out.tag(2));
             case OverrideGate(int group) -> out.tag(4).number(group);
             case Amend(Amendment amendment) -> amendment.write(out.tag(5));
             case Propose(long version, Amendment amendment) ->
@@ -98,9 +124,7 @@ public sealed interface AdminRequest {
             int tag = in.tag();
             return switch (tag) {
                 case 0 -> new Status();
-                case 1 -> new ListFailures();
-                case 2 -> new Retry(in.count(), in.number());
-                case 3 -> new Dismiss(in.count(), in.number());
+                case 2 -> Records.read(Decide.class, in);
                 case 4 -> new OverrideGate(in.count());
                 case 5 -> new Amend(Amendment.read(in));
                 case 6 -> new ListTokens();

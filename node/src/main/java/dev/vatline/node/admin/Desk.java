@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,6 @@ public final class Desk {
 
     /** Asking a thousand nodes at once would be a storm of handshakes on the loop of a kernel. */
     private static final int MAX_QUESTIONS = 48;
-
-    /** The most failures in one list: the newest of each kernel get an equal share. */
-    private static final int MAX_FAILURES = 10_000;
 
     /** One request, while its nodes are being asked. */
     private static final class Round {
@@ -73,9 +69,7 @@ public final class Desk {
         }
         switch (request) {
             case AdminRequest.Status _ -> ask(request, everyone(), this::reports, reply);
-            case AdminRequest.ListFailures _ -> ask(request, everyone(), this::failures, reply);
-            case AdminRequest.Retry retry -> askGroup(request, retry.kernel(), reply);
-            case AdminRequest.Dismiss dismiss -> askGroup(request, dismiss.kernel(), reply);
+            case AdminRequest.Decide decide -> askGroup(request, decide.kernel(), reply);
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
             case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
@@ -225,24 +219,6 @@ public final class Desk {
         }
         nodes.sort(Comparator.comparingInt(NodeReport::node));
         return new AdminReply.Reports(self.map(), self.charter().keepers(), nodes);
-    }
-
-    private AdminReply failures(List<AdminReply> answers) {
-        Map<Integer, AdminReply.KernelFailures> byKernel = new TreeMap<>();
-        for (AdminReply answer : answers) {
-            if (answer instanceof AdminReply.Failures failures) {
-                failures.kernels().forEach(kernel -> byKernel.put(kernel.kernel(), kernel));
-            }
-        }
-        long troubled = byKernel.values().stream()
-                .filter(kernel -> !kernel.failures().isEmpty())
-                .count();
-        int share = (int) Math.max(1, MAX_FAILURES / Math.max(1, troubled));
-        byKernel.replaceAll((id, kernel) -> {
-            int size = kernel.failures().size();
-            return new AdminReply.KernelFailures(id, kernel.failures().subList(Math.max(0, size - share), size));
-        });
-        return new AdminReply.Failures(self.map().kernels().size(), List.copyOf(byKernel.values()));
     }
 
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */

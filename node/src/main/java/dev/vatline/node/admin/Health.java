@@ -78,7 +78,24 @@ public final class Health {
         });
     }
 
-    /** All that is wrong or unfinished, in words. When there is nothing, any one node may be stopped. */
+    /** The work that programs have left for an operator, in words. Time does not mend it, and nodes may be stopped. */
+    public List<String> waitingWork() {
+        List<Census> censuses = censuses();
+        long parked = censuses.stream().mapToLong(Census::parkedTurns).sum();
+        long stalled = censuses.stream().mapToLong(Census::stalledTurns).sum();
+        long failures = censuses.stream().mapToLong(Census::failures).sum();
+        List<String> work = new ArrayList<>();
+        if (parked > 0) {
+            work.add("parked turns: %d, with %d more waiting behind them. See `vatline parked`"
+                    .formatted(parked, stalled - parked));
+        }
+        if (failures > 0) {
+            work.add("failures that nobody observed: %d. See `vatline failures`".formatted(failures));
+        }
+        return work;
+    }
+
+    /** All that is wrong or unfinished with nodes and replicas, in words. When there is nothing, any one node may be stopped. */
     public List<String> problems() {
         List<String> problems = new ArrayList<>();
         addSilentNodes(problems);

@@ -76,6 +76,7 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, long
                         Space.PACES,
                         Space.TICKETS,
                         Space.OPEN_CALLS,
+                        Space.STALLED_CALLS,
                         Space.PACED_CALLS,
                         Space.INBOXES,
                         Space.HELD,

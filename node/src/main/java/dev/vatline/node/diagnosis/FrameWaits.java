@@ -38,6 +38,11 @@ final class FrameWaits {
                 });
             case INBOXES -> inbox(kernel, frame);
             case PACED_CALLS -> why.traffic.paced(locator.vatOf(owner), owner, what);
+            case STALLED_CALLS -> {
+                if (!new ParkedWaits(probe, trail).explain(locator.vatOf(owner), owner, what)) {
+                    why.traffic.notFound(kernel);
+                }
+            }
             case OPEN_CALLS -> {
                 Fact.Attendance client = attendance(owner);
                 boolean isGiven = client != null && frame.index() <= client.lastDelivered();
@@ -99,7 +104,7 @@ final class FrameWaits {
     private void parked(int kernel, Fact.Resting frame) {
         long obstacle = frame.obstacle().subject();
         long ageMillis = probe.ageMillis(kernel, frame.obstacle().sinceMillis());
-        String parked = Words.of(frame) + " is parked at the gate of " + probe.site(kernel);
+        String parked = Words.of(frame) + " waits at the gate of " + probe.site(kernel);
         if (frame.obstacle().isSeam()) {
             trail.add(
                     Wait.Kind.SEAM,

@@ -20,7 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class Locator {
     /** Those that are usually short come first.  */
     private static final List<Range> FRAMES = Stream.of(
-                    Space.PARKED, Space.OPEN_CALLS, Space.PACED_CALLS, Space.INBOXES, Space.OUTBOXES, Space.HELD)
+                    Space.PARKED,
+                    Space.OPEN_CALLS,
+                    Space.STALLED_CALLS,
+                    Space.PACED_CALLS,
+                    Space.INBOXES,
+                    Space.OUTBOXES,
+                    Space.HELD)
             .map(Range::all)
             .toList();
 
@@ -80,6 +86,7 @@ final class Locator {
             long vat = vatOf(target);
             queues = List.of(
                     Range.under(Space.OPEN_CALLS, vat),
+                    Range.under(Space.STALLED_CALLS, target),
                     Range.under(Space.PACED_CALLS, target),
                     Range.under(Space.INBOXES, vat));
         }

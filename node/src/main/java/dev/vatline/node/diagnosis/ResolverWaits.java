@@ -92,7 +92,11 @@ final class ResolverWaits {
         boolean hasDeadline = step.deadlineMillis() != Act.Await.NEVER;
         String deadline =
                 hasDeadline ? Instant.ofEpochMilli(step.deadlineMillis()).toString() : "";
-        boolean isDue = step.missing() == 0 || (hasDeadline && probe.ageMillis(kernel, step.deadlineMillis()) > 0);
+        Query stalled =
+                Query.of(Query.Sieve.CONCERNING, step.id(), List.of(Range.under(Space.STALLED_STEPS, step.object())));
+        boolean isStalled = probe.first(kernel, stalled, Fact.StalledStep.class) != null;
+        boolean isDue =
+                isStalled || step.missing() == 0 || (hasDeadline && probe.ageMillis(kernel, step.deadlineMillis()) > 0);
         if (step.hasFailed()) {
             trail.add(
                     Wait.Kind.CONTINUATION,
@@ -100,7 +104,7 @@ final class ResolverWaits {
                     step.id(),
                     ageMillis,
                     what + ", which failed: `vatline failures` can retry it");
-        } else if (step.awaitsCut()) {
+        } else if (step.awaitsCut() && !isStalled) {
             trail.add(
                     Wait.Kind.CONTINUATION,
                     kernel,
@@ -108,13 +112,11 @@ final class ResolverWaits {
                     ageMillis,
                     what + ", which runs only if a connection is cut");
         } else if (isDue) {
-            trail.add(
-                    Wait.Kind.CONTINUATION,
-                    kernel,
-                    step.id(),
-                    ageMillis,
-                    what + ", which is ready to run",
-                    () -> why.traffic.paced(vat, step.object(), "the step"));
+            trail.add(Wait.Kind.CONTINUATION, kernel, step.id(), ageMillis, what + ", which is ready to run", () -> {
+                if (!new ParkedWaits(probe, trail).explain(vat, step.object(), "the step")) {
+                    why.traffic.paced(vat, step.object(), "the step");
+                }
+            });
         } else if (step.promises().length == 0) {
             trail.add(Wait.Kind.TIMER, kernel, step.id(), ageMillis, what + ", which runs at " + deadline);
         } else {

@@ -100,7 +100,11 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
         });
         probe.sweep(
                 kernels,
-                Query.of(Range.all(Space.CONNECTIONS), Range.all(Space.PACES), Range.all(Space.SESSIONS)),
+                Query.of(
+                        Range.all(Space.CONNECTIONS),
+                        Range.all(Space.PACES),
+                        Range.all(Space.STALLS),
+                        Range.all(Space.SESSIONS)),
                 (_, fact) -> add(fact, sums));
         if (withSizes) {
             List<Range> saved = Stream.of(Space.STATES, Space.OBJECT_ROWS, Space.ENTRIES, Space.CONTINUATIONS)
@@ -147,6 +151,7 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
                     sums.heldBack += pace.calls();
                     sums.isPaced = true;
                 });
+            case Fact.Stalled stall -> update(all, stall.vat(), sums -> sums.heldBack += stall.calls());
             case Fact.Attendance client -> update(all, client.session(), sums -> sums.heldBack += client.openCalls());
             default -> {}
         }

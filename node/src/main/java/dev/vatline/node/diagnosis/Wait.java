@@ -37,6 +37,10 @@ public record Wait(
         CLIENT,
         FENCE,
         SEAM,
+        /** A call or a step that is parked, or must follow a turn that is. */
+        STALLED,
+        /** A turn that a fault in its program has stopped. */
+        PARKED,
         PACED,
         /** A connection that is over its soft limit. */
         BACKLOG,

@@ -68,6 +68,14 @@ public final class Actor {
                 : List.of(new Event.Delivered(letter.id(), object, message.refs(), List.of()));
     }
 
+    /** What a stage records when it parks a turn. Nothing, for a turn whose running would not be recorded either. */
+    public static List<Event> parked(Ref object, Result.Data message) {
+        Letter letter = Letter.read(message);
+        return letter.purpose() == Purpose.THROW || letter.purpose() == Purpose.CUT
+                ? List.of()
+                : List.of(new Event.Parked(letter.id(), object));
+    }
+
     /** Runs one turn, and returns its result. */
     public static Result run(Stage stage, Result.Data message) {
         Actor actor = new Actor(stage, Letter.read(message));

@@ -5,6 +5,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.api.spi.CurrentTurn;
+import dev.vatline.api.spi.Ready;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Turn;
@@ -123,15 +124,16 @@ public final class TurnRunner {
         progress = Progress.STARTED;
         scope.running(call.method().label());
         Object result = call.method().invoke(object.isBorn() ? object.instance() : null, call.arguments());
-        Outcome outcome = Outcome.Data.NOTHING;
+        Outcome outcome;
         if (delivery.isContinuation()) {
+            outcome = resolver == Names.NONE ? left(result) : Outcome.Data.NOTHING;
             finishStep(result, state);
         } else {
             outcome = Outcomes.of(result, scope);
             scope.saveObjects(state, code);
         }
         code.checkBudget();
-        return new Turn(scope.finish(), resolver == Names.NONE && delivery.isContinuation() ? left(result) : outcome);
+        return new Turn(scope.finish(), outcome);
     }
 
     private void finishStep(@Nullable Object result, Value state) {
@@ -151,7 +153,10 @@ public final class TurnRunner {
     }
 
     /** The outcome of a step that nobody waits for. If it is a promise, the kernel can report its failure. */
-    private static Outcome left(@Nullable Object result) {
+    private Outcome left(@Nullable Object result) {
+        if (result instanceof Ready.Rejected<?>) {
+            return Outcomes.of(result, scope);
+        }
         Handle handle = result instanceof Remote ? References.handleOf(result) : null;
         return handle == null || handle instanceof Step ? Outcome.Data.NOTHING : new Outcome.Reference(handle.name());
     }

@@ -29,7 +29,13 @@ final class Player extends Durable<Cues> implements Performer, Cues {
     @Override
     public Promise<Parcel> perform(Parcel message) {
         TurnVoice voice = new TurnVoice();
-        return voice.promiseOf(Actor.run(new Part(voice, this), voice.unpack(message)));
+        Part part = new Part(voice, this);
+        Result.Data letter = voice.unpack(message);
+        if (bugs().strike()) {
+            Actor.parked(part.self(), letter).forEach(voice::note);
+            throw new Bugs.Bug();
+        }
+        return voice.promiseOf(Actor.run(part, letter));
     }
 
     @Override
@@ -52,8 +58,12 @@ final class Player extends Durable<Cues> implements Performer, Cues {
         try {
             hear(message);
         } catch (Actor.Tantrum tantrum) {
-            throw new Refusal(String.valueOf(tantrum.getMessage()));
+            throw bugs().areActive() ? tantrum : new Refusal(String.valueOf(tantrum.getMessage()));
         }
+    }
+
+    private static Bugs bugs() {
+        return Recorder.notesOfThisTurn().recorder().bugs;
     }
 
     private static final class TurnVoice extends ApiVoice {

@@ -7,7 +7,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminClient;
-import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRequest.Decide;
 import dev.vatline.oracle.Event;
 import dev.vatline.oracle.Oracle;
 import dev.vatline.oracle.Punctuality;
@@ -46,7 +46,7 @@ public final class RandomRun {
     private static final Duration CLOCK_SLACK = Duration.ofSeconds(4);
 
     private final Setting setting;
-    private final Recorder recorder = new Recorder();
+    private final Recorder recorder;
     private final List<Outsider> outsiders = new ArrayList<>();
     private final Map<String, Integer> homes = new HashMap<>(Map.of("director", -1));
     private List<Step> history = List.of();
@@ -55,6 +55,7 @@ public final class RandomRun {
 
     private RandomRun(Setting setting) {
         this.setting = setting;
+        recorder = new Recorder(new Bugs(setting.seed()));
     }
 
     public static Verdict of(Setting setting) {
@@ -91,6 +92,10 @@ public final class RandomRun {
         CompletableFuture<?> started = director.client.saved();
         FaultSchedule schedule = world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(30, 400)));
         operator.start();
+        if (setting.hasBugs()) {
+            recorder.bugs.setActive(true);
+            recorder.bugs.attend(world);
+        }
         world.run(Duration.ofMillis(dice.nextLong(spanMillis + 200)));
         int doomed = dice.nextInt(setting.vats());
         if (!isSturdy(doomed)) {
@@ -109,6 +114,7 @@ public final class RandomRun {
         world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
         faults = schedule.count();
 
+        recorder.bugs.setActive(false);
         world.heal();
         operator.finish();
         world.await(takeover);
@@ -139,8 +145,12 @@ public final class RandomRun {
             return operator.backUp(scratch.folder())
                     .map(backup -> {
                         isRestored = true;
-                        return judge(
-                                start(setting.plan().startingAt(world.now()).restoring(backup)), List.of());
+                        recorder.bugs.setActive(false);
+                        World restored =
+                                start(setting.plan().startingAt(world.now()).restoring(backup));
+                        List<Violation> violations = judge(restored, List.of());
+                        recorder.bugs.setActive(setting.hasBugs());
+                        return violations;
                     })
                     .orElse(List.of());
         }
@@ -219,11 +229,17 @@ public final class RandomRun {
         for (int round = 0; round < MOST_ROUNDS; round++) {
             world.settle();
             Census census = world.census();
-            if (census.failures() > 0) {
+            if (census.parkedTurns() > 0) {
+                for (int kernel : world.kernelIds()) {
+                    world.kernel(kernel)
+                            .parkedTurns()
+                            .forEach(turn -> world.await(Bugs.decide(operator, kernel, turn)));
+                }
+            } else if (census.failures() > 0) {
                 List<CompletableFuture<?>> dismissals = new ArrayList<>();
                 for (int kernel : world.kernelIds()) {
                     for (Unobserved failure : world.kernel(kernel).failures()) {
-                        dismissals.add(operator.ask(new AdminRequest.Dismiss(kernel, failure.id())));
+                        dismissals.add(operator.ask(Decide.of(kernel, Decide.Action.DISMISS, failure.id())));
                     }
                 }
                 dismissals.forEach(world::await);

@@ -36,6 +36,12 @@ final class Recorder {
     private final Map<Ref, Ref> commonNames = new HashMap<>();
     private long numbers;
 
+    final Bugs bugs;
+
+    Recorder(Bugs bugs) {
+        this.bugs = bugs;
+    }
+
     static Notes notesOfThisTurn() {
         return TURN.get();
     }
@@ -58,12 +64,15 @@ final class Recorder {
         return delivery -> {
             Notes notes = new Notes(this, new ArrayList<>());
             Turn turn = ScopedValue.where(TURN, notes).call(() -> programs.run(delivery));
-            if (!notes.events.isEmpty() && !(turn.outcome() instanceof Outcome.Failure)) {
+            boolean hasBug = turn.outcome() instanceof Outcome.Failure failure
+                    && failure.type().equals(Bugs.Bug.class.getSimpleName());
+            if (!notes.events.isEmpty() && (hasBug || !(turn.outcome() instanceof Outcome.Failure))) {
                 trueTime.get().ifPresent(notes.events::add);
                 rows.insert(key(steps.size()), new byte[1]);
                 steps.add(new Step(delivery.vatName(), delivery.timeMillis(), notes.events));
             }
-            return turn;
+            // The runtime parks a step for any exception, but a call only if its object cannot be read.
+            return hasBug && !delivery.isContinuation() ? Turn.parked((Outcome.Failure) turn.outcome()) : turn;
         };
     }
 

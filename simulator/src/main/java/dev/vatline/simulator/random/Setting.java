@@ -88,6 +88,11 @@ public record Setting(
         return seed % 4 == 0 && !isTimed;
     }
 
+    /** Whether its programs have {@link Bugs}. */
+    boolean hasBugs() {
+        return seed % 11 < 3 && !isTimed;
+    }
+
     /** Slow turns end a driver's steps early, and have it put brief work first. */
     boolean hasSlowTurns() {
         return seed % 7 < 2 && !isTimed;

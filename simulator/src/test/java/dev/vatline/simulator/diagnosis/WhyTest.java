@@ -252,8 +252,7 @@ class WhyTest {
         Explanation why = office.why(office.bob.poke(office.carol));
         assertThat(kinds(why)).containsExactly(RESULT, FENCE, LINK);
         assertThat(text(why))
-                .containsSubsequence(
-                        ".ping() is parked at the gate of kernel 2", ".take() is on the link from kernel 0");
+                .containsSubsequence(".ping() waits at the gate of kernel 2", ".take() is on the link from kernel 0");
         assertThat(first(why, FENCE).waitedMillis()).isGreaterThan(4500L);
     }
 

@@ -2,11 +2,14 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.diagnosis.Cycles;
+import dev.vatline.node.diagnosis.Incidents;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.simulator.World;
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -32,16 +35,18 @@ class AdminClientTest {
 
     @Test
     void theListOfFailuresWaitsOutAChangeOfLeader() {
+        Probe probe = new Probe(operator, world::await, (_, _) -> {});
         world.leaderOf(1).losePower();
 
-        var reply = (AdminReply.Failures) world.await(operator.ask(new AdminRequest.ListFailures()));
+        assertThat(new Incidents(probe, Space.FAILURES, null, null).list(1).total())
+                .isZero();
 
-        assertThat(reply.kernels()).hasSize(3);
+        assertThat(probe.silentKernels()).isEmpty();
     }
 
     @Test
     void statusAndDiagnosesWaitOutASlowChangeOfLeader() {
-        var probe = new dev.vatline.node.diagnosis.Probe(operator, world::await, (_, _) -> {});
+        var probe = new Probe(operator, world::await, (_, _) -> {});
         loseTwoNodesFor(Duration.ofSeconds(7));
         var reports = (AdminReply.Reports) world.await(operator.ask(new AdminRequest.Status()));
         assertThat(new Health(reports).isServing()).isTrue();
@@ -53,13 +58,15 @@ class AdminClientTest {
 
     @Test
     void kernelsThatStayWithoutALeaderAreReportedAfterTenSeconds() {
+        Probe probe = new Probe(operator, world::await, (_, _) -> {});
         loseTwoNodesFor(Duration.ofMinutes(1));
         world.run(Duration.ofSeconds(5));
         long startNanos = world.nowNanos();
 
-        var reply = (AdminReply.Failures) world.await(operator.ask(new AdminRequest.ListFailures()));
+        assertThat(new Incidents(probe, Space.FAILURES, null, null).list(1).total())
+                .isZero();
 
-        assertThat(reply.kernels()).isEmpty();
+        assertThat(probe.silentKernels()).hasSize(3);
         assertThat(Duration.ofNanos(world.nowNanos() - startNanos).toSeconds()).isEqualTo(10);
     }
 

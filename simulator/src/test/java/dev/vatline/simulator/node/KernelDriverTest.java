@@ -12,6 +12,7 @@ import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRequest.Decide;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
@@ -186,25 +187,20 @@ class KernelDriverTest {
         door.enter();
         assertThat(client.await(door.unlock())).isZero();
         Operator operator = new Operator(world, "east");
-        List<Unobserved> failures = failures(operator);
+        List<Unobserved> failures = world.kernel(4).failures();
         assertThat(failures).extracting(failure -> failure.failure().message()).containsExactly("locked", "locked");
 
-        AdminRequest retry = new AdminRequest.Retry(4, failures.getFirst().id());
-        assertThat(operator.ask(retry)).isEqualTo(new AdminReply.Done());
-        assertThat(operator.ask(new AdminRequest.Dismiss(4, failures.getLast().id())))
-                .isEqualTo(new AdminReply.Done());
+        AdminRequest retry =
+                Decide.of(4, Decide.Action.RETRY, failures.getFirst().id());
+        assertThat(operator.ask(retry)).isEqualTo(new AdminReply.Decided(1));
+        assertThat(operator.ask(
+                        Decide.of(4, Decide.Action.DISMISS, failures.getLast().id())))
+                .isEqualTo(new AdminReply.Decided(1));
         world.leaderOf(4).destroy();
 
         assertThat(client.await(door.unlock())).isEqualTo(1);
-        assertThat(failures(operator)).isEmpty();
-        assertThat(operator.ask(retry)).isInstanceOf(AdminReply.Refused.class);
-        assertThat(operator.ask(new AdminRequest.Retry(99, 1))).isInstanceOf(AdminReply.Refused.class);
-    }
-
-    private static List<Unobserved> failures(Operator operator) {
-        return ((AdminReply.Failures) operator.ask(new AdminRequest.ListFailures()))
-                .kernels().stream()
-                        .flatMap(kernel -> kernel.failures().stream())
-                        .toList();
+        assertThat(world.kernel(4).failures()).isEmpty();
+        assertThat(operator.ask(retry)).isEqualTo(new AdminReply.Decided(0));
+        assertThat(operator.ask(Decide.of(99, Decide.Action.RETRY, 1))).isInstanceOf(AdminReply.Refused.class);
     }
 }

@@ -19,6 +19,7 @@ import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Founding.Founder;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Address;
@@ -98,7 +99,18 @@ final class SavedCluster implements AutoCloseable {
     }
 
     AdminReply ask(AdminRequest request) {
-        var reply = new AdminClient(process.newLoop(), newCaller(), addresses, NO_SECRET).ask(request);
+        return await(operator().ask(request));
+    }
+
+    Probe probe() {
+        return new Probe(operator(), this::await, (_, _) -> {});
+    }
+
+    private AdminClient operator() {
+        return new AdminClient(process.newLoop(), newCaller(), addresses, NO_SECRET);
+    }
+
+    private AdminReply await(CompletableFuture<AdminReply> reply) {
         runUntil(reply::isDone);
         return reply.join();
     }

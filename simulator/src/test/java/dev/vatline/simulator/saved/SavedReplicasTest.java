@@ -8,8 +8,9 @@ import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.diagnosis.Incident;
+import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.runtime.host.FrontDesk;
 import dev.vatline.runtime.host.ProgramInfo;
 import dev.vatline.simulator.programs.ShopJars;
@@ -59,8 +60,8 @@ class SavedReplicasTest {
                     "holder", Clerk.class, Blueprint.of(Desk.class).onKernel(2));
             client.await(idle.add(7));
             client.await(client.once("paid", () -> busy.add(5)));
-            client.await(
-                    client.frontDesk().deploy("shop", ShopJars.SECOND, FrontDesk.Intent.UPGRADE, Optional.empty()));
+            client.await(client.frontDesk()
+                    .deploy("shop", ShopJars.SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS, Optional.empty()));
             assertThat(client.await(busy.add(10))).isEqualTo(15);
             holder.remind("overdue", 1);
             holder.remind("due later", 30);
@@ -162,14 +163,11 @@ class SavedReplicasTest {
         Vault bob = client.lookup("bob", Vault.class);
         bob.unlock();
         assertThat(client.await(bob.document())).isEmpty();
-        var listed = (AdminReply.Failures) cluster.ask(new AdminRequest.ListFailures());
-        var failures = listed.kernels().stream()
-                .flatMap(kernel -> kernel.failures().stream())
-                .toList();
-        assertThat(failures)
-                .extracting(each -> each.vatName(), each -> each.failure().message())
+        Incidents failures = new Incidents(cluster.probe(), Space.FAILURES, null, null);
+        assertThat(failures.list(10).oldest())
+                .extracting(Incident::vat, Incident::message)
                 .containsExactly(tuple("bob", "locked"));
-        cluster.ask(new AdminRequest.Retry(2, failures.getFirst().id()));
+        assertThat(failures.decideAll(AdminRequest.Decide.Action.RETRY, "")).isOne();
         cluster.settle();
         assertThat(client.await(bob.document())).isEqualTo(WILL);
         assertThat(client.await(client.lookup("ann", Vault.class).document())).isEqualTo(DEED);

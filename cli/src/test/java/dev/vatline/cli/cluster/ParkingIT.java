@@ -1,0 +1,105 @@
+package dev.vatline.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** An upgrade with a faulty step, on real nodes and from the command line. */
+@Timeout(300)
+class ParkingIT {
+    private static final String SOURCE = """
+            package app;
+            import dev.vatline.api.*;
+            interface Payer extends Remote {
+                Promise<Long> pay(long cents);
+                Promise<Long> begin(long cents);
+                Promise<Long> held();
+            }
+            interface Steps { Promise<Long> settle(long cents); }
+            public final class Bank extends Durable<Steps> implements Payer, Steps {
+                private long held;
+                public Promise<Long> pay(long cents) { held += cents; return later().settle(cents); }
+                public Promise<Long> begin(long cents) { pay(cents); return held(); }
+                public Promise<Long> settle(long cents) { held -= cents; return Promise.of(cents / %d); }
+                public Promise<Long> held() { return Promise.of(held); }
+            }
+            """;
+
+    @TempDir
+    Path folder;
+
+    private Launcher launcher;
+
+    @BeforeEach
+    void start() throws Exception {
+        launcher = Launcher.packaged(folder);
+        launcher.succeed("cluster up --nodes 3");
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        launcher.succeed("cluster down --delete");
+    }
+
+    @Test
+    void aFaultyStepIsParkedAndARollbackFinishesItsWork() throws Exception {
+        launcher.succeed("deploy " + jar("sound", 1) + " --name bank");
+        launcher.succeed("vats create bank bank app.Bank");
+        launcher.succeed("upgrade " + jar("faulty", 0) + " --name bank");
+        launcher.succeed("call bank begin 1");
+        FutureTask<Launcher.Ran> payment = new FutureTask<>(() -> launcher.succeed("call bank pay 500 --timeout 200"));
+        Thread.startVirtualThread(payment);
+        while (!launcher.run("status").output().contains("with 1 more") && !payment.isDone()) {
+            Thread.sleep(100);
+        }
+        String waiting = launcher.succeed("promises --json")
+                .json()
+                .at("/promises/0/promise")
+                .asString();
+
+        Launcher.Ran status = launcher.run("status");
+        assertThat(status.exitCode()).isEqualTo(3);
+        assertThat(status.output()).contains("parked turns: 1, with 1 more").doesNotContain("healthy");
+        assertThat(launcher.succeed("why " + waiting).output())
+                .contains("is parked by ArithmeticException", "Bank.java:13");
+        JsonNode parked = launcher.succeed("parked --json").json().at("/parked/0");
+        assertThat(parked.get("vat").asString()).isEqualTo("bank");
+        assertThat(launcher.succeed("parked --fail " + parked.get("id").asString())
+                        .output())
+                .contains("Retried 0, and failed 1.");
+        assertThat(launcher.succeed("parked --retry all --vat bank").output()).contains("Retried 1,");
+        assertThat(launcher.succeed("parked").output()).containsPattern("bank +o[0-9.]+ +2 +0 .*ArithmeticException");
+
+        launcher.succeed("rollback bank");
+        assertThat(payment.get().output().lines()).endsWith("500");
+        assertThat(launcher.succeed("call bank held").output().strip()).isEqualTo("1");
+        assertThat(launcher.succeed("status --wait 60").output()).contains("failures that nobody observed: 1");
+        assertThat(launcher.succeed("failures --retry all").output()).contains("Retried 1,");
+        assertThat(launcher.succeed("call bank held").output().strip()).isEqualTo("0");
+        assertThat(launcher.succeed("status --wait 60").output()).contains("is healthy");
+    }
+
+    private String jar(String name, int divisor) throws IOException {
+        Path classes = Files.createDirectory(folder.resolve(name));
+        Path source = Files.writeString(folder.resolve("Bank.java"), SOURCE.formatted(divisor));
+        String classPath = System.getProperty("java.class.path");
+        run("javac", "-proc:none", "-nowarn", "-cp", classPath, "-d", classes.toString(), source.toString());
+        run("jar", "cf", folder.resolve(name + ".jar").toString(), "-C", classes.toString(), ".");
+        return name + ".jar";
+    }
+
+    private static void run(String tool, String... arguments) {
+        assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
+    }
+}
