@@ -64,6 +64,7 @@ public final class DiverVat extends Durable<Steps> implements Diver, Steps {
         return all;
     }
 
+    @SuppressWarnings("InfiniteRecursion")
     private static int overflow(IntUnaryOperator bottom) {
         try {
             return overflow(bottom);
@@ -102,7 +103,9 @@ public final class DiverVat extends Durable<Steps> implements Diver, Steps {
             case FORMAT -> {
                 return Math.min(1, String.format(Locale.GERMANY, "%,.2f", 1.5).length());
             }
-            case ZONE -> DateTimeFormatter.ofPattern("EEEE MMMM").format(now().atZone(ZoneId.of("Asia/Tokyo")));
+            case ZONE -> {
+                var _ = DateTimeFormatter.ofPattern("EEEE MMMM").format(now().atZone(ZoneId.of("Asia/Tokyo")));
+            }
             case DIGEST -> digest();
         }
         return 1;
