@@ -2,6 +2,7 @@ package dev.vatline.client;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.Backoff;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.FromNode;
@@ -20,7 +21,8 @@ final class Line implements Connection.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Line.class);
 
     private static final long RETRY_STEP_NANOS = 20_000_000;
-    private static final long MAX_RETRY_NANOS = 400_000_000;
+    private static final long QUICK_RETRY_NANOS = 400_000_000;
+    private static final long SLOWEST_RETRY_NANOS = 3_000_000_000L;
 
     /** For this long after a node went silent, its peers are asked again when they still name it as leader. */
     private static final long SUSPICION_NANOS = 1_500_000_000;
@@ -53,7 +55,9 @@ final class Line implements Connection.Listener {
     private @Nullable Address suspect;
     private long suspectedNanos;
     private boolean open;
+    private boolean isServed;
     private int failures;
+    private long troubledSinceNanos;
     private volatile String trouble = "no node has answered";
 
     Line(Environment environment, ClientOptions options, Route route, Owner owner) {
@@ -85,6 +89,7 @@ final class Line implements Connection.Listener {
         Connection old = connection;
         connection = null;
         open = false;
+        isServed = false;
         if (old != null) {
             old.close();
         }
@@ -167,6 +172,7 @@ final class Line implements Connection.Listener {
         switch (message) {
             case FromNode.Packet(byte[] bytes) -> {
                 failures = 0;
+                isServed = true;
                 owner.received(ToClient.decode(bytes));
             }
             case FromNode.Welcome welcome -> {
@@ -177,6 +183,9 @@ final class Line implements Connection.Listener {
             case FromNode.Redirect(int leader) -> {
                 Address named = route.addressOf(leader);
                 route.tryNext(isSuspect(named) ? address : named);
+                if (isServed && named != null) {
+                    pulse.expectCrowd();
+                }
                 lost("it does not lead kernel " + route.kernel());
             }
             case FromNode.Refused(FromNode.Cause cause, String reason) -> {
@@ -229,8 +238,15 @@ final class Line implements Connection.Listener {
         trouble = address + ": " + reason;
         LOG.debug("Lost the connection to {}", trouble);
         hangUp();
-        long ceilingNanos = Math.min(RETRY_STEP_NANOS * failures++, MAX_RETRY_NANOS);
-        long delayNanos = ceilingNanos / 2 + environment.random().nextLong(ceilingNanos / 2 + 1);
-        retry = environment.loop().schedule(delayNanos, this::dial);
+        retry = environment.loop().schedule(retryDelayNanos(), this::dial);
+    }
+
+    /** Retries are quick for as long as a failover takes. After that they slow down, in step with the trouble's age. */
+    private long retryDelayNanos() {
+        long nowNanos = environment.loop().steadyNanos();
+        troubledSinceNanos = failures == 0 ? nowNanos : troubledSinceNanos;
+        long quickNanos = Math.min(RETRY_STEP_NANOS * failures++, QUICK_RETRY_NANOS);
+        long longestNanos = Math.clamp((nowNanos - troubledSinceNanos) / 4, quickNanos, SLOWEST_RETRY_NANOS);
+        return Backoff.jittered(longestNanos, environment.random());
     }
 }

@@ -15,7 +15,7 @@ final class Pulse {
 
     private static final int TICKS_TO_TRUST = 100;
     private static final int MAX_ROUND_TRIP_TICKS = 10;
-    private static final int MAX_HANDSHAKE_DOUBLINGS = 2;
+    private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
     private static final int MAX_SILENCE_DOUBLINGS = 5;
 
     /** A backlog that shrinks by this much shows that the other end is reading. */
@@ -49,6 +49,11 @@ final class Pulse {
         welcomed = true;
         slowHandshakes = 0;
         roundTripTicks = Math.min(age / 2, MAX_ROUND_TRIP_TICKS);
+    }
+
+    /** A leader has handed over, so its successor is alive, and has a queue of handshakes from all its clients. */
+    void expectCrowd() {
+        slowHandshakes = 2 * MAX_HANDSHAKE_DOUBLINGS;
     }
 
     void heard() {

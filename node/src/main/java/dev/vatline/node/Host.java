@@ -3,6 +3,7 @@ package dev.vatline.node;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
+import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.Replica;
@@ -21,8 +22,10 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.FromNode;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +48,10 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     private final int self;
     private final Replica replica;
     private final Set<ClientPort> waitingClients = new LinkedHashSet<>();
+
+    /** When each member was first excused, if nothing has come from it since. */
+    private final Map<Integer, Long> excusedMillis = new HashMap<>();
+
     private @Nullable Leadership leadership;
     private @Nullable KernelDriver driver;
     private @Nullable Keeper keeper;
@@ -63,8 +70,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                 new Replica.Identity(group, self, node.self.charter().firstMembers(group), seed),
                 shard.loop,
                 node.machine.storage(),
-                (member, packet) ->
-                        shard.channels.send(member, Lane.REPLICATION, new PeerMessage.Replication(group, packet), true),
+                new Transport(),
                 this,
                 node.machine.logTuning());
     }
@@ -86,7 +92,8 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         return new PeerMessage.Leader(group, isReady ? leader : ClusterMap.NOBODY, replica.term());
     }
 
-    void follow(Seat seat, Set<Integer> removed, boolean mayFound) {
+    void follow(long mapVersion, Seat seat, Set<Integer> removed, boolean mayFound) {
+        replica.setMapVersion(mapVersion);
         replica.setMembers(seat.replicas());
         replica.setLeaving(seat.leaving());
         replica.setRemoved(removed);
@@ -95,7 +102,15 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     }
 
     void receive(int member, byte[] packet) {
+        excusedMillis.remove(member);
         replica.receive(member, packet);
+    }
+
+    void excuse(int member) {
+        long nowMillis = shard.loop.steadyMillis();
+        if (nowMillis - excusedMillis.computeIfAbsent(member, _ -> nowMillis) < PeerPolicy.EXCUSED_MILLIS) {
+            replica.excuse(member);
+        }
     }
 
     void connectionLost(int member) {
@@ -301,6 +316,22 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         ClockReport.KernelTime time = new ClockReport.KernelTime(group, driver == null ? 0 : driver.aheadMillis());
         if (time.isAhead()) {
             LOG.warn("{}", time.describe());
+        }
+    }
+
+    private final class Transport implements Replica.Transport {
+        @Override
+        public void send(int member, byte[] packet) {
+            shard.channels.send(member, Lane.REPLICATION, new PeerMessage.Replication(group, packet), true);
+        }
+
+        @Override
+        public void sendUrgent(int member, byte[] packet) {
+            if (shard.channels.isBackedUp(member, Lane.REPLICATION)) {
+                node.control.send(member, new PeerMessage.Replication(group, packet));
+            } else {
+                send(member, packet);
+            }
         }
     }
 

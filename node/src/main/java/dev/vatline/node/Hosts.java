@@ -71,7 +71,11 @@ final class Hosts {
         for (Seat seat : charter.seats()) {
             if (isOurs(seat) && !closing.contains(seat.kernel())) {
                 hosts.computeIfAbsent(seat.kernel(), group -> new Host(node, shard, group, seeds.nextLong()))
-                        .follow(seat, removed, node.steward.witnesses.allowFounding(charter, seat.kernel()));
+                        .follow(
+                                charter.version(),
+                                seat,
+                                removed,
+                                node.steward.witnesses.allowFounding(charter, seat.kernel()));
             }
         }
     }

@@ -12,7 +12,20 @@ import java.util.function.Supplier;
  * Everything outside itself that a node touches, real or simulated.
  *
  * @param loops connections must be accepted on the first
+ * @param control a loop that runs no kernel, for the control path
  * @param seed must differ at each start
  */
 public record Machine(
-        List<Loop> loops, Dialer dialer, Storage storage, LogTuning logTuning, long seed, Supplier<Usage> usage) {}
+        List<Loop> loops,
+        Loop control,
+        Dialer dialer,
+        Storage storage,
+        LogTuning logTuning,
+        long seed,
+        Supplier<Usage> usage) {
+    /** With no loop to spare for the control path. */
+    public Machine(
+            List<Loop> loops, Dialer dialer, Storage storage, LogTuning logTuning, long seed, Supplier<Usage> usage) {
+        this(loops, loops.getFirst(), dialer, storage, logTuning, seed, usage);
+    }
+}

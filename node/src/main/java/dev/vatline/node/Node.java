@@ -13,7 +13,8 @@ import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.peer.Channels;
-import dev.vatline.node.peer.Greeter;
+import dev.vatline.node.peer.ControlPath;
+import dev.vatline.node.peer.PeerHandshake;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.platform.Accepted;
@@ -45,6 +46,7 @@ public final class Node implements Acceptor {
     final Consumer<Throwable> bugs;
     final AtomicInteger clients = new AtomicInteger();
     final List<Shard> shards = new ArrayList<>();
+    final ControlPath control;
     final Steward steward;
     final Desk desk;
     final Clerk clerk;
@@ -69,6 +71,12 @@ public final class Node implements Acceptor {
             shards.add(new Shard(this, number, seeds.split()));
         }
         channels = shards.stream().map(shard -> shard.channels).toList();
+        control = new ControlPath(machine.control(), self, machine.dialer(), seeds.split(), (sender, message) -> {
+            Shard owner = shardOf(message.group());
+            owner.loop.execute(() -> owner.take(sender, message));
+        });
+        shards.forEach(
+                shard -> control.watch(shard.channels, group -> shardOf(group).equals(shard)));
         Shard first = shards.getFirst();
         steward = new Steward(this, first);
         desk = new Desk(first.loop, self, first.channels, seeds.nextLong());
@@ -95,6 +103,7 @@ public final class Node implements Acceptor {
         node.shards.forEach(shard -> shard.loop.execute(shard::start));
         node.shards.getFirst().loop.execute(node.steward::start);
         node.shards.getFirst().loop.execute(node.clocks::start);
+        node.control.start();
         return node;
     }
 
@@ -107,11 +116,12 @@ public final class Node implements Acceptor {
     public Connection.Listener accepted(Accepted connection) {
         return switch (connection.peer()) {
             case Peer.Node(String name) ->
-                new Greeter(
+                new PeerHandshake(
                         connection,
                         name,
                         self,
                         channels,
+                        control.channels(),
                         steward::offered,
                         steward::peerHas,
                         shards.getFirst()::complain);
@@ -177,6 +187,7 @@ public final class Node implements Acceptor {
     /** Hands over what this node leads, closes its connections and files, and then runs {@code then}. */
     public void stop(Runnable then) {
         shards.getFirst().loop.execute(steward::stop);
+        control.stop();
         shards.getFirst().loop.execute(clocks::stop);
         this.<Boolean>onEachShard(
                 (shard, done) -> shard.handOver(() -> done.accept(true)),

@@ -42,6 +42,8 @@ public final class NodeProcess implements AutoCloseable {
 
     private final DataFolder folder;
     private final List<NettyLoop> loops = new ArrayList<>();
+    private final NettyLoop control = NettyLoop.start("vatline-control");
+    private final NettyLoop handshakes = NettyLoop.start("vatline-handshakes");
     private final Node node;
     private final Network.Port port;
     private final @Nullable WebPort web;
@@ -52,7 +54,7 @@ public final class NodeProcess implements AutoCloseable {
         this.folder = folder;
         Path conditions = config.conditions();
         Network network = new NettyNetwork(
-                tls, conditions == null ? null : new Injection(conditions, config.name(), config.region()));
+                tls, conditions == null ? null : new Injection(conditions, config.name(), config.region()), handshakes);
         for (int number = 0; number < config.threads(); number++) {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
@@ -60,6 +62,7 @@ public final class NodeProcess implements AutoCloseable {
         int replicas = founding.layout().replicas() * founding.layout().kernelsPerNode();
         Machine machine = new Machine(
                 List.<Loop>copyOf(loops),
+                control,
                 network,
                 folder.storage(),
                 LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
@@ -141,6 +144,8 @@ public final class NodeProcess implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        handshakes.close();
+        control.close();
         loops.forEach(NettyLoop::close);
         if (exporter != null) {
             exporter.close();

@@ -63,10 +63,10 @@ final class Shard implements Channels.Events {
         this.node = node;
         self = node.self;
         loop = node.machine.loops().get(number);
-        channels = new Channels(loop, number, self, node.machine.dialer(), this);
+        channels = new Channels(loop, number, self, node.machine.dialer(), seeds.split(), this);
         crowding = new Crowding(loop, self, channels, node.tuning.crowd());
         funnels = new Funnels(loop, self, channels, crowding);
-        routes = new Routes(loop, self, channels, funnels, this::routeChanged);
+        routes = new Routes(loop, self, channels, funnels, seeds.split(), this::routeChanged);
         copies = new Copies(loop, self, channels, funnels, node.tuning.secondCopies());
         hosts = new Hosts(node, this, seeds);
         meters = new Meters(loop);
@@ -95,8 +95,9 @@ final class Shard implements Channels.Events {
         int leader = routes.leaderOf(to);
         long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
         LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, output.packet());
-        routes.send(to, packet, output.awaited());
-        copies.offer(leader, packet);
+        if (routes.send(to, packet, output.awaited())) {
+            copies.offer(leader, packet);
+        }
     }
 
     @Override
@@ -107,7 +108,7 @@ final class Shard implements Channels.Events {
             case PeerMessage.Leader leader -> routes.told(sender.node(), leader);
             case PeerMessage.Lossy _ -> copies.lossSeen();
             case PeerMessage.Relayed relayed -> funnels.received(sender, relayed, this::received);
-            case PeerMessage.Funnel offer -> funnels.offered(sender.node(), offer);
+            case PeerMessage.Funnel offer -> routes.offered(sender.node(), offer);
             case PeerMessage.Enlist request -> crowding.asked(sender, request);
             case PeerMessage.Enlisted _ -> crowding.agreed(sender.node());
             case PeerMessage.OfLine _ -> {}
@@ -124,7 +125,7 @@ final class Shard implements Channels.Events {
                     node.desk.lost(peer);
                 }
             }
-            case COPIES -> {}
+            case CONTROL, COPIES -> {}
         }
     }
 
@@ -191,7 +192,8 @@ final class Shard implements Channels.Events {
         }
     }
 
-    private void take(Sender sender, PeerMessage message) {
+    /** On this loop. */
+    void take(Sender sender, PeerMessage message) {
         if (isStopped) {
             return;
         }
@@ -216,13 +218,23 @@ final class Shard implements Channels.Events {
                     host.receive(sender.node(), replication.packet());
                 }
             }
+            case PeerMessage.Excuse _ -> {
+                if (host != null) {
+                    host.excuse(sender.node());
+                }
+            }
             case PeerMessage.Resigned resigned -> {
                 if (host != null) {
                     host.leaderResigned(sender.node(), resigned.term());
                 }
             }
             case LinkPacket link when host != null && driver != null -> deliver(sender, link, host, driver);
-            case LinkPacket _, PeerMessage.WhoLeads _ -> sender.reply(hosts.leaderOf(message.group()));
+            case LinkPacket _, PeerMessage.WhoLeads _ -> {
+                if (driver != null) {
+                    crowding.offer(sender, message.group());
+                }
+                sender.reply(hosts.leaderOf(message.group()));
+            }
         }
     }
 

@@ -52,14 +52,25 @@ final class NodeStarter {
         List<Loop> loops =
                 Stream.generate(process::newLoop).limit(plan.kernelsPerNode).toList();
         Machine machine = new Machine(
-                loops, host, disk.storage(), plan.logTuning, engine.newRandom().nextLong(), () -> Usage.NONE);
+                loops,
+                process.newLoop(),
+                host,
+                disk.storage(),
+                plan.logTuning.apply(host.name()),
+                engine.newRandom().nextLong(),
+                () -> Usage.NONE);
         Node node = Node.start(
                 host.name(),
                 founding,
                 plan.tuning,
                 machine,
                 topology -> opener(host, topology, loops.getFirst()),
-                bug -> engine.abort("a kernel on " + host + " threw", bug));
+                bug -> {
+                    if (!(bug instanceof InjectedError)) {
+                        engine.abort("a kernel on " + host + " threw", bug);
+                    }
+                });
+        host.shakeHandsOn(process.newLoop());
         host.listen(Host.addressOf(host.name()), loops.getFirst(), node);
         return node;
     }

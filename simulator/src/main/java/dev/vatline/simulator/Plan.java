@@ -41,7 +41,7 @@ public final class Plan {
     Costs costs = Costs.FREE;
     Instant startTime = Instant.parse("2030-01-01T00:00:00Z");
     Tuning tuning = Tuning.DEFAULT;
-    LogTuning logTuning = LogTuning.DEFAULT;
+    Function<String, LogTuning> logTuning = _ -> LogTuning.DEFAULT;
     ClassLoader programs = Thread.currentThread().getContextClassLoader();
     Opener opener = Kernel::open;
 
@@ -137,6 +137,11 @@ public final class Plan {
 
     /** {@link LogTuning#TINY} brings checkpoints and snapshots into short runs. */
     public Plan logTuning(LogTuning value) {
+        return logTuningByNode(_ -> value);
+    }
+
+    /** The same for each node, by its name. */
+    public Plan logTuningByNode(Function<String, LogTuning> value) {
         logTuning = value;
         return this;
     }

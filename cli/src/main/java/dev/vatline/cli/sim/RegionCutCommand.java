@@ -23,8 +23,8 @@ final class RegionCutCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "Fewer than 600 get slower machines.")
     private int nodes = 600;
 
-    @Option(names = "--load", paramLabel = "X", description = "The hot account's load, as a multiple of its peak.")
-    private double load = 1;
+    @Option(names = "--slowness", paramLabel = "X", description = "How many times as long the machines' work takes.")
+    private double slowness = 1;
 
     @Option(names = "--seconds", paramLabel = "N", description = "How long the cut lasts.")
     private int seconds = 30;
@@ -42,13 +42,13 @@ final class RegionCutCommand implements Callable<Integer> {
     public Integer call() {
         Usage.require(
                 spec, nodes >= 30 && nodes <= 999 && nodes % 3 == 0, "--nodes must be a multiple of 3, from 30 to 999");
-        Usage.require(spec, load > 0 && load <= 10, "--load must be above 0, and at most 10");
+        Usage.require(spec, slowness > 0 && slowness <= 10, "--slowness must be above 0, and at most 10");
         Usage.require(spec, seconds >= 0 && patience >= 0, "--seconds and --patience cannot be negative");
         SimCommand.silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         RegionCut.Result result = RegionCut.run(
                 new RegionCut.Options(
-                        seed, nodes, load, Duration.ofSeconds(seconds), Duration.ofSeconds(patience), destroy),
+                        seed, nodes, slowness, Duration.ofSeconds(seconds), Duration.ofSeconds(patience), destroy),
                 spec.commandLine().getErr()::println);
         out.println(Json.line(result));
         out.flush();

@@ -1,17 +1,21 @@
 package dev.vatline.node.peer;
 
+import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.platform.Backoff;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,8 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class Channels {
     private static final Logger LOG = LoggerFactory.getLogger(Channels.class);
     private static final long CHECK_NANOS = 500_000_000;
-    private static final long FIRST_RETRY_MILLIS = 25;
-    private static final long LAST_RETRY_MILLIS = 800;
     private static final long STALE_DIAL_MILLIS = 1_000;
 
     /** Hears of what happens to the channels, on their loop. */
@@ -32,13 +34,13 @@ public final class Channels {
         void received(Sender sender, PeerMessage message);
 
         /** A connection has closed, or could not be made. What was sent on it may not have arrived. */
-        void lost(int node, Lane lane);
+        default void lost(int node, Lane lane) {}
     }
 
     /** The way to one node on one lane. */
     private static final class Channel {
         @Nullable
-        Line line;
+        PeerConnection line;
 
         int failures;
         long retryAtMillis = Long.MIN_VALUE;
@@ -52,12 +54,13 @@ public final class Channels {
     private final int loopNumber;
     private final Self self;
     private final Dialer dialer;
+    private final RandomGenerator random;
     private final Events events;
     private final Sender local = new Local();
-    private final Map<Integer, Channel> channels = new LinkedHashMap<>();
-    private final Map<Origin, Line> accepted = new LinkedHashMap<>();
-    private final Set<Line> open = new LinkedHashSet<>();
-    private final Set<Line> watched = new LinkedHashSet<>();
+    private final Map<Lane, Map<Integer, Channel>> channels = new EnumMap<>(Lane.class);
+    private final Map<Origin, PeerConnection> accepted = new LinkedHashMap<>();
+    private final Set<PeerConnection> open = new LinkedHashSet<>();
+    private final Set<PeerConnection> watched = new LinkedHashSet<>();
 
     /** Why each node that cannot be reached was last logged, so that it is not logged at every attempt. */
     private final Map<Integer, String> complaints = new LinkedHashMap<>();
@@ -67,7 +70,8 @@ public final class Channels {
     private long packetsSent;
     private long bytesSent;
 
-    public Channels(Loop loop, int loopNumber, Self self, Dialer dialer, Events events) {
+    public Channels(Loop loop, int loopNumber, Self self, Dialer dialer, RandomGenerator random, Events events) {
+        this.random = random;
         this.loop = loop;
         this.loopNumber = loopNumber;
         this.self = self;
@@ -86,7 +90,7 @@ public final class Channels {
             local.reply(message);
             return true;
         }
-        Line line = line(node, lane);
+        PeerConnection line = line(node, lane);
         if (line == null) {
             return false;
         }
@@ -115,20 +119,38 @@ public final class Channels {
 
     /** Starts to connect if need be, and returns whether a packet would leave at once. */
     public boolean warm(int node, Lane lane) {
-        Line line = node == self.id() ? null : line(node, lane);
+        PeerConnection line = node == self.id() ? null : line(node, lane);
         return line != null && line.isAnswered();
     }
 
     /** As {@link #warm}, but false also while the node is late in answering a ping. */
     boolean isPrompt(int node, Lane lane) {
-        Line line = node == self.id() ? null : line(node, lane);
+        PeerConnection line = node == self.id() ? null : line(node, lane);
         return line != null && line.isAnswered() && !line.isOverdue();
+    }
+
+    /** Whether a packet for a node would wait behind many others. */
+    public boolean isBackedUp(int node, Lane lane) {
+        PeerConnection line = channel(node, lane).line;
+        return line != null && line.isBackedUp();
+    }
+
+    List<Integer> backedUp(Lane lane) {
+        return channels.getOrDefault(lane, Map.of()).keySet().stream()
+                .filter(node -> isBackedUp(node, lane))
+                .toList();
+    }
+
+    /** The connection that packets to a node take, if there is one. */
+    @Nullable
+    PeerConnection connection(int node, Lane lane) {
+        return channel(node, lane).line;
     }
 
     /** Sends to every node that this loop is connected to. */
     public void broadcast(PeerMessage message) {
         byte[] packet = message.encode();
-        for (Line line : List.copyOf(open)) {
+        for (PeerConnection line : List.copyOf(open)) {
             if (line.lane == Lane.LINKS) {
                 line.send(packet, false);
             }
@@ -144,7 +166,7 @@ public final class Channels {
 
     /** Closes the connections of nodes that have been removed. */
     public void charterChanged() {
-        for (Line line : List.copyOf(open)) {
+        for (PeerConnection line : List.copyOf(open)) {
             if (member(line.node()) == null) {
                 line.send(here().encode(), false);
                 line.close("it has been removed");
@@ -159,7 +181,7 @@ public final class Channels {
 
     /** The listener for a connection that another node opened. Any loop may call this. */
     Connection.Listener accept(Connection connection, int node, PeerMessage.Hello hello) {
-        Line line = new Line(this, node, hello.lane(), false, _ -> connection);
+        PeerConnection line = new PeerConnection(this, node, hello.lane(), false, _ -> connection);
         loop.execute(() -> adopt(line, new Origin(node, hello.lane(), hello.loop())));
         return line;
     }
@@ -168,18 +190,18 @@ public final class Channels {
         return new PeerMessage.Here(self.charter().version());
     }
 
-    void received(Line line, PeerMessage message) {
+    void received(PeerConnection line, PeerMessage message) {
         events.received(line, message);
     }
 
-    void answered(Line line) {
+    void answered(PeerConnection line) {
         if (complaints.remove(line.node()) != null) {
             LOG.info("Connected to {}", self.nameOf(line.node()));
         }
         channel(line.node(), line.lane).failures = 0;
     }
 
-    void closed(Line line, String reason) {
+    void closed(PeerConnection line, String reason) {
         open.remove(line);
         if (!line.isDialled) {
             accepted.values().remove(line);
@@ -189,15 +211,16 @@ public final class Channels {
             return;
         }
         channel.line = null;
-        long waitMillis = Math.min(LAST_RETRY_MILLIS, FIRST_RETRY_MILLIS << Math.min(channel.failures++, 16));
-        channel.retryAtMillis = loop.steadyMillis() + waitMillis;
-        if (!line.isAnswered() && !reason.equals(complaints.put(line.node(), reason))) {
+        channel.retryAtMillis = loop.steadyMillis()
+                + Backoff.doubling(
+                        PeerPolicy.FIRST_REDIAL_MILLIS, PeerPolicy.LAST_REDIAL_MILLIS, channel.failures++, random);
+        if (!line.isAnswered() && line.lane != Lane.CONTROL && !reason.equals(complaints.put(line.node(), reason))) {
             LOG.warn("Cannot reach {}: {}", self.nameOf(line.node()), reason);
         }
         events.lost(line.node(), line.lane);
     }
 
-    void watch(Line line) {
+    void watch(PeerConnection line) {
         watched.add(line);
         if (!isCheckScheduled) {
             isCheckScheduled = true;
@@ -207,9 +230,9 @@ public final class Channels {
 
     private void check() {
         isCheckScheduled = false;
-        List<Line> lines = List.copyOf(watched);
+        List<PeerConnection> lines = List.copyOf(watched);
         watched.clear();
-        for (Line line : lines) {
+        for (PeerConnection line : lines) {
             if (line.check(loop.steadyMillis())) {
                 watch(line);
             }
@@ -217,7 +240,7 @@ public final class Channels {
     }
 
     /** A working line is never swapped for another, since packets could then overtake each other. */
-    private void adopt(Line line, Origin origin) {
+    private void adopt(PeerConnection line, Origin origin) {
         if (isStopped) {
             line.close("this node is stopping");
         }
@@ -226,12 +249,12 @@ public final class Channels {
             return;
         }
         open.add(line);
-        Line earlier = accepted.put(origin, line);
+        PeerConnection earlier = accepted.put(origin, line);
         if (earlier != null) {
             earlier.close("it has connected again");
         }
         Channel channel = channel(line.node(), line.lane);
-        Line current = channel.line;
+        PeerConnection current = channel.line;
         if (current != null && !current.isAnswered() && line.openedMillis - current.openedMillis > STALE_DIAL_MILLIS) {
             current.close("it connected first");
         }
@@ -241,7 +264,7 @@ public final class Channels {
         }
     }
 
-    private @Nullable Line line(int node, Lane lane) {
+    private @Nullable PeerConnection line(int node, Lane lane) {
         Channel channel = channel(node, lane);
         if (channel.line == null
                 && !isStopped
@@ -255,7 +278,7 @@ public final class Channels {
         return channel.line;
     }
 
-    private Line dial(Member member, Lane lane) {
+    private PeerConnection dial(Member member, Lane lane) {
         Charter charter = self.charter();
         PeerMessage hello = new PeerMessage.Hello(
                 PeerMessage.VERSION,
@@ -265,19 +288,19 @@ public final class Channels {
                 charter.version(),
                 loopNumber,
                 lane);
-        Line line = new Line(this, member.id(), lane, true, listener -> dialer.dial(member.address(), loop, listener));
+        PeerConnection line = new PeerConnection(
+                this,
+                member.id(),
+                lane,
+                true,
+                listener -> dialer.dial(member.address(), lane.precedence, loop, listener));
         open.add(line);
         line.send(hello.encode(), true);
         return line;
     }
 
     private Channel channel(int node, Lane lane) {
-        int number = switch (lane) {
-            case REPLICATION -> 0;
-            case LINKS -> 1;
-            case COPIES -> 2;
-        };
-        return channels.computeIfAbsent(3 * node + number, _ -> new Channel());
+        return channels.computeIfAbsent(lane, _ -> new LinkedHashMap<>()).computeIfAbsent(node, _ -> new Channel());
     }
 
     private @Nullable Member member(int node) {

@@ -23,7 +23,13 @@ public final class Copies {
     /** On a connection busier than this, the packets behind a lost one let TCP notice by itself. */
     private static final int MAX_COPIES_PER_SECOND = 2_000;
 
-    private static final long LATE_MILLIS = 60;
+    /**
+     * Twins are timed in beats of the receiving loop, and it reads all its sockets between two beats. So a loop that is
+     * behind finds them closer together than they were, and never further apart.
+     */
+    private static final long BEAT_NANOS = 20_000_000;
+
+    private static final int LATE_BEATS = 4;
     private static final long LOSSY_MILLIS = 30_000;
 
     /** A twin that has not come in this time is no longer expected. */
@@ -36,6 +42,7 @@ public final class Copies {
         long takenMillis;
         long timedSerial;
         long timedMillis;
+        long timedBeat;
     }
 
     private final Loop loop;
@@ -48,6 +55,8 @@ public final class Copies {
     private final Map<Integer, Integer> packetsBySampledNode = new HashMap<>();
     private long reviewMillis = Long.MIN_VALUE;
     private long lossyUntilMillis = Long.MIN_VALUE;
+    private long beats;
+    private long beatUntil;
     private long second;
     private int copiesThisSecond;
 
@@ -66,7 +75,11 @@ public final class Copies {
 
     /** Sends a second copy of a packet, if one is worth its cost. */
     public void offer(int node, LinkPacket sent) {
-        if (sent.serial() == 0 || sent.packet().length > MAX_PACKET_BYTES || !isWanted(node) || !warm(node)) {
+        if (sent.serial() == 0
+                || sent.packet().length > MAX_PACKET_BYTES
+                || !isWanted(node)
+                || !warm(node)
+                || channels.isBackedUp(node, Lane.LINKS)) {
             return;
         }
         long now = loop.steadyMillis() / 1000;
@@ -75,7 +88,7 @@ public final class Copies {
         if (copiesThisSecond <= MAX_COPIES_PER_SECOND) {
             LinkPacket copy = new LinkPacket(
                     sent.group(), sent.from(), sent.term(), sent.serial(), true, sent.stamp(), sent.packet());
-            funnels.send(node, Lane.COPIES, copy, true);
+            funnels.send(node, Lane.COPIES, copy, false);
         }
     }
 
@@ -95,7 +108,7 @@ public final class Copies {
         if (isRecent && packet.serial() <= flow.serial) {
             if (packet.serial() == flow.timedSerial) {
                 flow.timedSerial = 0;
-                noteTwin(sender, now - flow.timedMillis);
+                noteTwin(sender, beats - flow.timedBeat);
             }
             return false;
         }
@@ -108,6 +121,8 @@ public final class Copies {
         if (flow.timedSerial == 0 || now - flow.timedMillis > FORGET_MILLIS) {
             flow.timedSerial = packet.serial();
             flow.timedMillis = now;
+            flow.timedBeat = beats;
+            keepBeating();
         }
         return true;
     }
@@ -132,8 +147,22 @@ public final class Copies {
         return isSampled || now < lossyUntilMillis;
     }
 
-    private void noteTwin(Sender sender, long afterMillis) {
-        if (afterMillis >= LATE_MILLIS) {
+    private void keepBeating() {
+        if (beats >= beatUntil) {
+            loop.schedule(BEAT_NANOS, this::beat);
+        }
+        beatUntil = beats + LATE_BEATS;
+    }
+
+    private void beat() {
+        if (++beats < beatUntil) {
+            loop.schedule(BEAT_NANOS, this::beat);
+        }
+    }
+
+    /** What a crowd loses or delays, more packets would not mend. */
+    private void noteTwin(Sender sender, long afterBeats) {
+        if (afterBeats >= LATE_BEATS && !funnels.isCrowded(sender)) {
             lossSeen();
             sender.reply(new PeerMessage.Lossy());
         }

@@ -1,15 +1,20 @@
 package dev.vatline.node.peer;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
 import dev.vatline.node.peer.PeerMessage.Relayed;
 import dev.vatline.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 
 /**
  * Takes links' packets to and from a {@linkplain Crowding crowded} node by way of its neighbours. Each of hundreds of
@@ -17,13 +22,11 @@ import java.util.function.BiConsumer;
  * passes them on in one write, and scatters the answers.
  *
  * <p>A funnel stores and commits nothing. It is only a part of the network, which links expect to lose and reorder
- * packets. Either end goes direct again when the other falls silent or does so first.
+ * packets. A sender goes direct again when its funnel fails or its offer lapses, and never because the crowded node is slow.
  */
 public final class Funnels {
     /** How long an offer holds. The crowded node renews it. */
     static final long OFFER_MILLIS = 6_000;
-
-    private static final long GATHER_NANOS = 1_500_000;
 
     private record Offer(int node, int funnel, long untilMillis) {}
 
@@ -51,6 +54,7 @@ public final class Funnels {
     /** For each kernel whose last packet came through a funnel, which one. */
     private final Map<Integer, Integer> cameBy = new HashMap<>();
 
+    private final Set<Integer> beingChecked = new HashSet<>();
     private final List<Relayed> gathered = new ArrayList<>();
 
     public Funnels(Loop loop, Self self, Channels channels, Crowding crowding) {
@@ -74,14 +78,44 @@ public final class Funnels {
         return channels.send(node, lane, message, isAwaited);
     }
 
-    /** Goes direct to a kernel from now on. Returns whether it did not before. */
-    boolean bypass(int group) {
-        boolean wasOffered = offers.remove(group) != null;
-        return cameBy.remove(group) != null || wasOffered;
+    /** Goes direct to a kernel from now on. */
+    void bypass(int group) {
+        offers.remove(group);
+        cameBy.remove(group);
     }
 
-    public void offered(int node, PeerMessage.Funnel offer) {
-        offers.put(offer.group(), new Offer(node, offer.node(), loop.steadyMillis() + OFFER_MILLIS));
+    /** A kernel is silent. If its funnel does not answer either, that is {@linkplain #leave left}. */
+    void check(int group, IntConsumer lost) {
+        Offer offer = offers.get(group);
+        Integer funnel = offer != null ? Integer.valueOf(offer.funnel) : cameBy.get(group);
+        PeerConnection connection = funnel == null ? null : channels.connection(funnel, Lane.LINKS);
+        if (connection != null && beingChecked.add(connection.node())) {
+            connection.ping();
+            awaitAnswer(connection, PeerPolicy.ANSWER_TICKS, lost);
+        }
+    }
+
+    /** Stops using a funnel, and gives {@code lost} each kernel whose packets it carried. */
+    void leave(int funnel, IntConsumer lost) {
+        Set<Integer> groups = new TreeSet<>();
+        offers.forEach((group, offer) -> addIf(offer.funnel == funnel, group, groups));
+        cameBy.forEach((group, by) -> addIf(by == funnel, group, groups));
+        for (int group : groups) {
+            bypass(group);
+            lost.accept(group);
+        }
+    }
+
+    /** Returns whether it takes the place of another funnel. */
+    boolean offered(int node, PeerMessage.Funnel offer) {
+        Offer last = offers.put(offer.group(), new Offer(node, offer.node(), loop.steadyMillis() + OFFER_MILLIS));
+        channels.warm(offer.node(), Lane.LINKS);
+        return last != null && last.funnel != offer.node();
+    }
+
+    /** Whether a packet came through a funnel, or to a loop that has a crowd. */
+    boolean isCrowded(Sender sender) {
+        return sender instanceof Beyond || crowding.isCrowded();
     }
 
     /** Notes the way by which a packet for one of this loop's kernels came. */
@@ -102,9 +136,26 @@ public final class Funnels {
             channels.send(relayed.to(), relayed.lane(), relayed, false);
         } else {
             if (gathered.isEmpty()) {
-                loop.schedule(GATHER_NANOS, this::passOn);
+                loop.schedule(PeerPolicy.GATHER_NANOS, this::passOn);
             }
             gathered.add(relayed);
+        }
+    }
+
+    private void awaitAnswer(PeerConnection funnel, int ticks, IntConsumer lost) {
+        if (ticks > 0) {
+            loop.schedule(PeerPolicy.TICK_NANOS, () -> awaitAnswer(funnel, ticks - 1, lost));
+            return;
+        }
+        beingChecked.remove(funnel.node());
+        if (funnel.expectAnswer()) {
+            leave(funnel.node(), lost);
+        }
+    }
+
+    private static void addIf(boolean isWanted, int group, Set<Integer> groups) {
+        if (isWanted) {
+            groups.add(group);
         }
     }
 

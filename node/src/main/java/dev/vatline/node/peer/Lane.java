@@ -1,11 +1,21 @@
 package dev.vatline.node.peer;
 
+import dev.vatline.platform.Precedence;
+
 /** The connections between two nodes. Each is opened when it is first needed. */
 public enum Lane {
+    /** The {@link ControlPath}'s, which carries no data and belongs to no kernel's loop. */
+    CONTROL(Precedence.REPLICA),
     /** Logs' traffic, kept apart so that a commit never waits behind a flood of calls. */
-    REPLICATION,
+    REPLICATION(Precedence.REPLICA),
     /** Kernels' packets, and everything else. */
-    LINKS,
+    LINKS(Precedence.NODE),
     /** Second copies of kernels' packets, which a packet lost on the other connection does not hold up. */
-    COPIES
+    COPIES(Precedence.CLIENT);
+
+    final Precedence precedence;
+
+    Lane(Precedence precedence) {
+        this.precedence = precedence;
+    }
 }

@@ -8,7 +8,7 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 /** What nodes say to each other, one to a packet. After the first, any of them may be lost. */
 public sealed interface PeerMessage {
     /** The version of this protocol, and of the kernels' and logs' inside it. */
-    int VERSION = 1;
+    int VERSION = 2;
 
     /** About one connection. */
     sealed interface OfLine extends PeerMessage {}
@@ -49,6 +49,13 @@ public sealed interface PeerMessage {
             implements ForGroup {}
 
     record Replication(int group, byte[] packet) implements ForGroup {}
+
+    /**
+     * The sender's replica is alive, but its heartbeats or answers are held up.
+     *
+     * @param isMutual whether they wait behind data for the receiver, which then cannot answer them either
+     */
+    record Excuse(int group, boolean isMutual) implements ForGroup {}
 
     record WhoLeads(int group) implements ForGroup {}
 
@@ -129,6 +136,8 @@ public sealed interface PeerMessage {
             case Leader leader ->
                 out.tag(5).number(leader.group).number(leader.node + 1L).number(leader.term);
             case Resigned(int group, long term) -> out.tag(14).number(group).number(term);
+            case Excuse(int group, boolean isMutual) ->
+                out.tag(Tags.EXCUSE).number(group).flag(isMutual);
             case Lossy _ -> out.tag(6);
             case Enlist(int packetsPerSecond) -> out.tag(20).number(packetsPerSecond);
             case Enlisted _ -> out.tag(21);
@@ -167,8 +176,7 @@ public sealed interface PeerMessage {
 
     /** Whether a packet, from a node or a client, is one that may also be duplicated or overtaken. */
     static boolean isDatagram(byte[] packet) {
-        return packet.length > 0
-                && (packet[0] == Tags.LINK_PACKET || packet[0] == Tags.REPLICATION || packet[0] == Tags.RELAYED);
+        return packet.length > 0 && packet[0] >= Tags.LINK_PACKET && packet[0] <= Tags.EXCUSE;
     }
 
     private static PeerMessage read(Decoder in) {
@@ -192,6 +200,7 @@ public sealed interface PeerMessage {
             case 4 -> new WhoLeads(in.count());
             case 5 -> new Leader(in.count(), in.count() - 1, in.number());
             case 14 -> new Resigned(in.count(), in.number());
+            case Tags.EXCUSE -> new Excuse(in.count(), in.flag());
             case 6 -> new Lossy();
             case 7 -> new CheckIn();
             case 8 -> new Fetch(in.number());
@@ -216,6 +225,7 @@ public sealed interface PeerMessage {
         private static final int LINK_PACKET = 64;
         private static final int REPLICATION = 65;
         private static final int RELAYED = 66;
+        private static final int EXCUSE = 67;
 
         private Tags() {}
     }

@@ -1,8 +1,8 @@
 package dev.vatline.node.peer;
 
-import dev.vatline.kernel.Settings;
-import dev.vatline.node.charter.Charter;
+import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Self;
+import dev.vatline.platform.Backoff;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -12,25 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
 
 /**
- * One loop's beliefs about who leads each group that it talks to. Nothing is sent while all is well, and a new leader
- * tells only the nodes that it is connected to. A route that owes an answer and stays silent is checked: first its leader is asked whether it still
- * leads, and then all its replicas are asked who does, until one knows.
+ * One loop's beliefs about who leads each group that it talks to. When a leader owes an answer and stays silent, it is
+ * asked whether it still leads, and then its followers are asked who does. Each is asked once: that opens a connection,
+ * and a new leader tells every node that it is connected to.
+ *
+ * <p>A route that may have lost packets carries only questions until its leader is heard, and then all goes again once.
  */
 public final class Routes {
-    /** More than the slowest acknowledgment, a commit and a round trip between regions. */
-    private static final long ASK_LEADER_AFTER_MILLIS = Settings.DEFAULT.quietAcknowledgmentMillis() + 300;
+    private static final int ASK_ALL_TICKS = PeerPolicy.ASK_LEADER_TICKS + PeerPolicy.ANSWER_TICKS;
 
-    private static final long ASK_ALL_AFTER_MILLIS = ASK_LEADER_AFTER_MILLIS + 200;
-    private static final long SWEEP_MILLIS = 100;
-
-    /** After this, the trouble is no ordinary failover, and the questions slow down. */
-    private static final long HURRY_MILLIS = 3_000;
-
-    private static final long SLOW_ASK_MILLIS = 500;
-
-    /** A leader that keeps saying that it leads is only slow. Its link's next resend starts the wait again. */
+    /** A leader that keeps saying that it leads is only slow. The next packet for it starts the wait again. */
     private static final int MAX_REASSURANCES = 2;
 
     private static final class Route {
@@ -38,13 +32,12 @@ public final class Routes {
         int node;
         long term;
         boolean isWaiting;
-        long silentSinceMillis;
-        long askAtMillis;
+        int silentTicks;
         int reassurances;
         boolean mayHaveLostPackets;
 
-        /** When each node was asked that has not answered since. */
-        final Map<Integer, Long> askedMillis = new HashMap<>();
+        /** For each node that has been asked, the tick from which it may be asked again. */
+        final Map<Integer, Long> asked = new HashMap<>();
 
         Route(int group, int node) {
             this.group = group;
@@ -56,17 +49,21 @@ public final class Routes {
     private final Self self;
     private final Channels channels;
     private final Funnels funnels;
+    private final RandomGenerator random;
     private final IntConsumer changed;
     private final Map<Integer, Route> routes = new HashMap<>();
     private final Set<Route> waiting = new LinkedHashSet<>();
-    private boolean isSweepScheduled;
+    private long ticks;
+    private boolean isTickScheduled;
 
-    /** Calls {@code changed} with a group when what was sent to it should go again. */
-    public Routes(Loop loop, Self self, Channels channels, Funnels funnels, IntConsumer changed) {
+    /** Calls {@code changed} with a group when what was sent to it may have been lost, and should go again. */
+    public Routes(
+            Loop loop, Self self, Channels channels, Funnels funnels, RandomGenerator random, IntConsumer changed) {
         this.loop = loop;
         this.self = self;
         this.channels = channels;
         this.funnels = funnels;
+        this.random = random;
         this.changed = changed;
     }
 
@@ -75,28 +72,36 @@ public final class Routes {
         return route(group).node;
     }
 
-    /** Sends to a group's leader, and finds another if this one does not answer when it should. */
-    public void send(int group, PeerMessage message, boolean isAwaited) {
+    /**
+     * Sends to a group's leader, and finds another if this one does not answer when it should. Returns false if the
+     * message was dropped.
+     */
+    public boolean send(int group, PeerMessage message, boolean isAwaited) {
         Route route = route(group);
         if (isAwaited && !route.isWaiting) {
             startWaiting(route);
         }
-        if (!funnels.send(route.node, Lane.LINKS, message, isAwaited) && route.isWaiting) {
+        if (isAwaited && route.mayHaveLostPackets) {
+            return false;
+        }
+        boolean isSent = funnels.send(route.node, Lane.LINKS, message, isAwaited);
+        if (!isSent && route.isWaiting) {
             suspect(route);
         }
+        return isSent;
     }
 
     /** A packet came from a group's leader. */
     public void heard(int group, int node, long term) {
         Route route = route(group);
-        boolean hasMoved = term > route.term && node != route.node;
         if (term > route.term) {
+            route.mayHaveLostPackets |= node != route.node || route.term > 0;
             route.node = node;
             route.term = term;
         }
         if (node == route.node) {
             route.isWaiting = false;
-            resendIf(hasMoved, route);
+            resendIfLost(route);
         }
     }
 
@@ -106,22 +111,24 @@ public final class Routes {
             return;
         }
         Route route = route(leader.group());
-        route.askedMillis.remove(teller);
         boolean isFirstHand = teller == leader.node();
-        boolean isDoubted = route.isWaiting && silentMillis(route) >= ASK_ALL_AFTER_MILLIS;
         if (isFirstHand && teller == route.node) {
+            route.mayHaveLostPackets |= leader.term() > route.term;
             route.term = leader.term();
-            reassure(route);
-            resendIf(false, route);
+            route.silentTicks = 0;
+            route.asked.clear();
+            route.isWaiting &= ++route.reassurances < MAX_REASSURANCES;
+            resendIfLost(route);
         } else if (leader.node() != ClusterMap.NOBODY
                 && leader.node() != route.node
-                && (leader.term() > route.term || (isFirstHand && isDoubted))) {
+                && (leader.term() > route.term || (isFirstHand && isDoubted(route)))) {
             route.node = leader.node();
             route.term = leader.term();
+            route.mayHaveLostPackets = true;
             if (route.isWaiting) {
                 startWaiting(route);
             }
-            resendIf(true, route);
+            resendIfLost(route);
         } else if (teller == route.node) {
             if (!route.isWaiting) {
                 startWaiting(route);
@@ -130,12 +137,29 @@ public final class Routes {
         }
     }
 
+    /** A crowded leader has named a funnel. If a silent route was using another, that one may have failed. */
+    public void offered(int leader, PeerMessage.Funnel offer) {
+        Route route = routes.get(offer.group());
+        if (funnels.offered(leader, offer)
+                && route != null
+                && route.isWaiting
+                && route.silentTicks >= PeerPolicy.ASK_LEADER_TICKS) {
+            suspect(route);
+        }
+    }
+
     /** The connection to a node has closed. */
     public void lost(int node) {
-        for (Route route : waiting) {
-            route.askedMillis.remove(node);
-            if (route.isWaiting && route.node == node) {
-                suspect(route);
+        funnels.leave(node, changed);
+        for (Route route : routes.values()) {
+            route.asked.remove(node);
+            if (route.node == node) {
+                funnels.bypass(route.group);
+                if (route.isWaiting) {
+                    suspect(route);
+                } else {
+                    changed.accept(route.group);
+                }
             }
         }
     }
@@ -155,83 +179,58 @@ public final class Routes {
     private void startWaiting(Route route) {
         route.isWaiting = true;
         route.reassurances = 0;
-        route.askedMillis.clear();
-        restartClock(route);
+        route.silentTicks = 0;
+        route.asked.clear();
         waiting.add(route);
-        scheduleSweep();
-    }
-
-    private void reassure(Route route) {
-        restartClock(route);
-        route.isWaiting &= ++route.reassurances < MAX_REASSURANCES;
-    }
-
-    private void restartClock(Route route) {
-        route.silentSinceMillis = loop.steadyMillis();
-        route.askAtMillis = route.silentSinceMillis + ASK_LEADER_AFTER_MILLIS;
+        scheduleTick();
     }
 
     /** There is no need to wait for silence: the route is known to have failed. */
-    private void suspect(Route route) {
+    private static void suspect(Route route) {
         route.mayHaveLostPackets = true;
-        if (silentMillis(route) < ASK_ALL_AFTER_MILLIS) {
-            route.askAtMillis = loop.steadyMillis();
-            route.silentSinceMillis = route.askAtMillis - ASK_ALL_AFTER_MILLIS;
-        }
+        route.silentTicks = Math.max(route.silentTicks, ASK_ALL_TICKS);
     }
 
-    private void resendIf(boolean hasMoved, Route route) {
-        if (hasMoved || route.mayHaveLostPackets) {
+    private static boolean isDoubted(Route route) {
+        return route.isWaiting && route.silentTicks >= ASK_ALL_TICKS;
+    }
+
+    private void resendIfLost(Route route) {
+        if (route.mayHaveLostPackets) {
             route.mayHaveLostPackets = false;
             changed.accept(route.group);
         }
     }
 
-    private long silentMillis(Route route) {
-        return loop.steadyMillis() - route.silentSinceMillis;
-    }
-
-    private void scheduleSweep() {
-        if (!isSweepScheduled && !waiting.isEmpty()) {
-            isSweepScheduled = true;
-            loop.schedule(SWEEP_MILLIS * 1_000_000, this::sweep);
+    private void scheduleTick() {
+        if (!isTickScheduled && !waiting.isEmpty()) {
+            isTickScheduled = true;
+            loop.schedule(PeerPolicy.TICK_NANOS, this::tick);
         }
     }
 
-    private void sweep() {
-        isSweepScheduled = false;
+    private void tick() {
+        isTickScheduled = false;
+        ticks++;
         waiting.removeIf(route -> !route.isWaiting);
         for (Route route : List.copyOf(waiting)) {
-            if (loop.steadyMillis() >= route.askAtMillis) {
-                ask(route);
+            route.silentTicks = Math.min(route.silentTicks + 1, ASK_ALL_TICKS);
+            Seat seat = self.charter().seat(route.group);
+            if (route.silentTicks == PeerPolicy.ASK_LEADER_TICKS) {
+                funnels.check(route.group, changed);
+                ask(route, route.node);
+            } else if (isDoubted(route) && seat != null) {
+                seat.holders().forEach(holder -> ask(route, holder));
             }
         }
-        scheduleSweep();
+        scheduleTick();
     }
 
-    private void ask(Route route) {
-        long silentMillis = silentMillis(route);
-        route.mayHaveLostPackets |= funnels.bypass(route.group);
-        Seat seat = self.charter().seat(route.group);
-        List<Integer> asked;
-        if (silentMillis < ASK_ALL_AFTER_MILLIS) {
-            asked = List.of(route.node);
-            route.askAtMillis = route.silentSinceMillis + ASK_ALL_AFTER_MILLIS;
-        } else {
-            asked = seat == null ? List.of() : seat.holders();
-            // Every node talks to the keepers, and no call waits for them.
-            boolean isUrgent = silentMillis < HURRY_MILLIS && route.group != Charter.KEEPERS;
-            route.askAtMillis = loop.steadyMillis() + (isUrgent ? 0 : SLOW_ASK_MILLIS);
-        }
-        asked.forEach(node -> ask(route, node));
-    }
-
-    /** A node that has not answered the last question is gone or overloaded, and hundreds of others are asking too. */
+    /** A node that cannot be reached is tried again when its connection may be. */
     private void ask(Route route, int node) {
-        Long askedMillis = route.askedMillis.get(node);
-        if ((askedMillis == null || loop.steadyMillis() - askedMillis >= SLOW_ASK_MILLIS)
+        if (ticks >= route.asked.getOrDefault(node, 0L)
                 && channels.send(node, Lane.LINKS, new PeerMessage.WhoLeads(route.group), true)) {
-            route.askedMillis.put(node, loop.steadyMillis());
+            route.asked.put(node, ticks + Backoff.jittered(PeerPolicy.ASK_AGAIN_TICKS, random));
         }
     }
 }

@@ -27,6 +27,10 @@ public record Costs(
      */
     public static final Costs TWO_CORES = new Costs(1.6, 50_000, 15_000, 2_000, 60, 3_000_000, 35_000);
 
+    public Costs withHandshakeNanos(long nanos) {
+        return new Costs(cores, segmentNanos, socketNanos, packetNanos, byteNanos, nanos, turnNanos);
+    }
+
     /** A machine that takes this many times as long over everything. */
     public Costs slowerBy(double factor) {
         return new Costs(

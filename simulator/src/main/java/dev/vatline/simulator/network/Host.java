@@ -3,9 +3,11 @@ package dev.vatline.simulator.network;
 import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.HandshakeQueue;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.Peer;
+import dev.vatline.platform.Precedence;
 import dev.vatline.simulator.machine.Processor;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +22,8 @@ public final class Host implements Network {
     /** Who takes the connections that arrive. */
     record Listening(Loop loop, Acceptor acceptor) {}
 
+    private record Handshakes(Loop loop, HandshakeQueue queue) {}
+
     private final SimulatedNetwork network;
     private final String name;
     private final String region;
@@ -27,6 +31,7 @@ public final class Host implements Network {
     private final Processor processor;
     private final Set<Socket> sockets = new LinkedHashSet<>();
     private @Nullable Listening listening;
+    private @Nullable Handshakes handshakes;
     private boolean dark;
     private long packetsSent;
     private long bytesSent;
@@ -68,6 +73,11 @@ public final class Host implements Network {
         return sockets.size();
     }
 
+    /** Has this loop do the process's handshakes, if they take any time. */
+    public void shakeHandsOn(Loop loop) {
+        handshakes = processor.isFree() ? null : new Handshakes(loop, new HandshakeQueue(loop));
+    }
+
     @Override
     public Port listen(Address address, Loop loop, Acceptor acceptor) {
         listening = new Listening(loop, acceptor);
@@ -76,7 +86,12 @@ public final class Host implements Network {
 
     @Override
     public Connection dial(Address address, Loop loop, Connection.Listener listener) {
-        return Socket.connect(network, this, network.host(address.host()), loop, listener);
+        return dial(address, Precedence.CLIENT, loop, listener);
+    }
+
+    @Override
+    public Connection dial(Address address, Precedence precedence, Loop loop, Connection.Listener listener) {
+        return Socket.connect(network, this, network.host(address.host()), precedence, loop, listener);
     }
 
     /** The process has died. Its operating system closes its connections, and refuses new ones. */
@@ -120,13 +135,35 @@ public final class Host implements Network {
         return sockets;
     }
 
-    /** Does this end's share of a connection's handshake, unless the connection has been given up by then. */
-    void shakeHands(Loop loop, Socket socket, Runnable then) {
+    /** Does the dialling end's share of a handshake, and then the accepting end's when it has its turn there. */
+    void shakeHands(Socket dialler, Precedence precedence, Runnable then) {
+        Host acceptor = dialler.other().host();
+        Handshakes far = acceptor.handshakes;
+        Runnable accept = () -> {
+            if (far == null) {
+                then.run();
+            } else {
+                far.loop.execute(() -> far.queue.add(precedence, () -> {
+                    if (!dialler.other().isClosed()) {
+                        acceptor.doHandshake(far.loop, then);
+                    } else {
+                        then.run();
+                    }
+                }));
+            }
+        };
+        Handshakes near = handshakes;
+        if (near == null) {
+            accept.run();
+        } else {
+            near.loop.execute(() -> doHandshake(near.loop, accept));
+        }
+    }
+
+    private void doHandshake(Loop loop, Runnable then) {
         processor.passSegments(HANDSHAKE_SEGMENTS);
-        loop.execute(() -> {
-            processor.compute(processor.costs().handshakeNanos());
-            loop.execute(then);
-        });
+        processor.compute(processor.costs().handshakeNanos());
+        loop.execute(then);
     }
 
     void countSent(byte[] packet) {

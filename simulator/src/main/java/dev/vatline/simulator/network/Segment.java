@@ -1,8 +1,10 @@
 package dev.vatline.simulator.network;
 
+import dev.vatline.platform.Precedence;
+
 /** What travels along one direction of a connection. */
 sealed interface Segment {
-    record Open() implements Segment {}
+    record Open(Precedence precedence) implements Segment {}
 
     record Packet(byte[] bytes) implements Segment {}
 

@@ -4,6 +4,7 @@ import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
+import dev.vatline.platform.Precedence;
 import dev.vatline.simulator.machine.Processor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,7 +41,8 @@ final class Socket implements Accepted {
         this.outgoing = new Stream(network, this);
     }
 
-    static Connection connect(SimulatedNetwork network, Host from, Host to, Loop loop, Listener listener) {
+    static Connection connect(
+            SimulatedNetwork network, Host from, Host to, Precedence precedence, Loop loop, Listener listener) {
         Socket near = new Socket(network, from);
         Socket far = new Socket(network, to);
         near.other = far;
@@ -48,7 +50,7 @@ final class Socket implements Accepted {
         near.loop = loop;
         near.listener = listener;
         from.sockets().add(near);
-        near.outgoing.add(new Segment.Open(), network.connectNanos(from, to));
+        near.outgoing.add(new Segment.Open(precedence), network.connectNanos(from, to));
         return near;
     }
 
@@ -70,6 +72,12 @@ final class Socket implements Accepted {
     @Override
     public long backlogBytes() {
         return outgoing.stalledBytes() + other().unreadBytes;
+    }
+
+    @Override
+    public boolean mayBeUnreachable() {
+        return network.passage(host, other().host) == Passage.BLOCKED
+                || network.passage(other().host, host) == Passage.BLOCKED;
     }
 
     @Override
@@ -105,6 +113,10 @@ final class Socket implements Accepted {
         wake();
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     Host host() {
         return host;
     }
@@ -137,7 +149,7 @@ final class Socket implements Accepted {
 
     void arrived(Segment segment) {
         switch (segment) {
-            case Segment.Open _ -> accept();
+            case Segment.Open(Precedence precedence) -> accept(precedence);
             case Segment.Close(String reason) -> end(reason);
             case Segment.Packet _ when closed -> tellOther("the connection was reset");
             case Segment.Packet _ -> keep(segment);
@@ -157,7 +169,7 @@ final class Socket implements Accepted {
         unwritten.clear();
     }
 
-    private void accept() {
+    private void accept(Precedence precedence) {
         Host.Listening listening = host.listening();
         if (listening == null || closed) {
             closed = true;
@@ -171,13 +183,7 @@ final class Socket implements Accepted {
             listener = Objects.requireNonNullElse(listener, first);
             wake();
         };
-        if (host.processor().isFree()) {
-            loop.execute(greet);
-            return;
-        }
-        Socket dialler = other();
-        dialler.host.shakeHands(
-                Objects.requireNonNull(dialler.loop), dialler, () -> host.shakeHands(listening.loop(), this, greet));
+        other().host.shakeHands(other(), precedence, () -> listening.loop().execute(greet));
     }
 
     private void tellOther(String reason) {

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 /** One direction of a connection: segments in flight, in order. It stalls while its route is cut. */
 final class Stream {
     /** How long a sender goes on trying when nothing gets through. */
-    static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+    static final long PATIENCE_NANOS = Duration.ofSeconds(90).toNanos();
 
     private static final long FLOWING = -1;
 

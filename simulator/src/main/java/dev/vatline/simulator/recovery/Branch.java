@@ -11,6 +11,9 @@ interface Branch extends Remote {
 
     Promise<Void> meet(Branch hot, List<Branch> partners);
 
+    /** Opens a connection, so that no timed request waits for one. */
+    void greet();
+
     Promise<Void> start(double hotPerSecond, double othersPerSecond);
 
     Promise<Books> stop();

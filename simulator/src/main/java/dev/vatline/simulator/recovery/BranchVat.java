@@ -33,8 +33,12 @@ final class BranchVat extends Durable<BranchSteps> implements Branch, BranchStep
     public Promise<Void> meet(Branch hot, List<Branch> others) {
         accounts.put(HOT, new Account(hot, 0));
         others.forEach(other -> accounts.put(partners++, new Account(other, 0)));
+        others.forEach(Branch::greet);
         return Promise.done();
     }
+
+    @Override
+    public void greet() {}
 
     @Override
     public Promise<Void> start(double toHot, double toOthers) {

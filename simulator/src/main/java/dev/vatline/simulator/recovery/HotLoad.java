@@ -80,12 +80,13 @@ final class HotLoad {
                 .meet(
                         branches.getFirst(),
                         IntStream.of(partners[kernel]).mapToObj(branches::get).toList()));
+        branchesByClient.forEach(known -> known.forEach(Branch::greet));
+        world.settle();
     }
 
-    /** @param share of the peak's calls to the hot account */
-    void start(double share) {
+    void start() {
         List<Branch> branches = branchesByClient.getFirst();
-        askEach(kernel -> branches.get(kernel).start(share * HOT_CALLS_PER_SECOND, OTHER_CALLS_PER_SECOND));
+        askEach(kernel -> branches.get(kernel).start(HOT_CALLS_PER_SECOND, OTHER_CALLS_PER_SECOND));
         sample();
     }
 

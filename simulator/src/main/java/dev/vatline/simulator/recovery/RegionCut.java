@@ -1,5 +1,6 @@
 package dev.vatline.simulator.recovery;
 
+import dev.vatline.log.LogTuning;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RegionCut {
     private static final int FULL_SIZE = 600;
+    private static final List<String> HOT_NODES = List.of("east-0", "east-1", "east-2");
+
+    /** Simulated disks are in the heap, so the quiet nodes keep little log. */
+    private static final LogTuning SHORT_LOGS = new LogTuning(4 << 20, 192 << 10, 64 << 10, 64 << 10, 256 << 10);
+
     private static final int WARM_UP_SECONDS = 10;
     private static final int QUIET_SECONDS = 10;
 
@@ -33,14 +39,18 @@ public final class RegionCut {
     private static final long SECOND = 1_000_000_000;
 
     /**
-     * @param load the hot account's, as a multiple of its load at the peak
+     * What to run.
+     *
+     * @param slowness how many times as long as {@link Costs#TWO_CORES} the machines take
      * @param patience how long after the heal to wait for usual times
      * @param destroysHotNode whether the hot kernel's machine is destroyed at the heal
      */
     public record Options(
-            long seed, int nodes, double load, Duration cut, Duration patience, boolean destroysHotNode) {}
+            long seed, int nodes, double slowness, Duration cut, Duration patience, boolean destroysHotNode) {}
 
     /**
+     * What came of it.
+     *
      * @param farP99Ms before the cut, on a floor of 440
      * @param hotP99Ms of calls to the hot account before the cut, on a floor of 80
      * @param recoveryS from the heal to usual times, or null if they did not come
@@ -66,7 +76,8 @@ public final class RegionCut {
                 .nodesPerRegion(options.nodes / 3)
                 .delays(Duration.ofNanos(500_000), Duration.ofMillis(40))
                 .syncTimes(Duration.ofNanos(200_000), Duration.ofNanos(500_000))
-                .costs(Costs.TWO_CORES.slowerBy(slowness))
+                .logTuningByNode(name -> HOT_NODES.contains(name) ? LogTuning.DEFAULT : SHORT_LOGS)
+                .costs(Costs.TWO_CORES.slowerBy(slowness * options.slowness))
                 .tuning(Tuning.DEFAULT.with(
                         new Crowding.Threshold((int) (crowd.packets() / slowness), (int) (crowd.nodes() / slowness))))
                 .start();
@@ -79,7 +90,7 @@ public final class RegionCut {
     }
 
     private Result run() {
-        load.start(options.load);
+        load.start();
         pass("warm", WARM_UP_SECONDS);
         long quietNanos = world.nowNanos();
         pass("quiet", QUIET_SECONDS);
@@ -119,7 +130,7 @@ public final class RegionCut {
 
     private void pass(String phase, long seconds) {
         for (long second = 0; second < seconds; second++) {
-            List<SimulatedNode> watched = world.nodes().subList(0, 3);
+            List<SimulatedNode> watched = HOT_NODES.stream().map(world::node).toList();
             long[] spent = watched.stream()
                     .mapToLong(node -> node.host().processor().spentNanos())
                     .toArray();

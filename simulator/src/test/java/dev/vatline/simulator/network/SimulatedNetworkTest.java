@@ -89,7 +89,7 @@ class SimulatedNetworkTest {
 
         network.block(List.of(east), List.of(west));
         send(2);
-        runSeconds(30);
+        runSeconds(100);
         network.heal();
         runSeconds(1);
 

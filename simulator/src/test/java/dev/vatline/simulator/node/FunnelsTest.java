@@ -34,6 +34,7 @@ class FunnelsTest {
     private final Set<String> talkers = new TreeSet<>();
     private final List<Throwable> failures = new ArrayList<>();
     private Duration gap = Duration.ofMillis(25);
+    private Duration nextHotTurn = Duration.ZERO;
     private long open;
     private long worstNanos;
     private boolean isStopped;
@@ -43,13 +44,14 @@ class FunnelsTest {
                 .nodesPerRegion(6)
                 .kernelsPerNode(kernelsPerNode)
                 .tuning(Tuning.DEFAULT.with(new Crowding.Threshold(300, 10)))
+                .turnTimes(delivery -> delivery.vatName().startsWith("tally") ? takeHotTurn() : Duration.ZERO)
                 .start();
     }
 
     @BeforeEach
     void crowd() {
         world.network().tap((from, to, packet) -> {
-            if (PeerMessage.isDatagram(packet) && !(PeerMessage.decode(packet) instanceof PeerMessage.Replication)) {
+            if (PeerMessage.isDatagram(packet) && isOfLink(PeerMessage.decode(packet))) {
                 if (to.name().equals(HOT) || from.name().equals(HOT)) {
                     talkers.add(to.name().equals(HOT) ? from.name() : to.name());
                 }
@@ -135,7 +137,25 @@ class FunnelsTest {
         region.forEach(SimulatedNode::resume);
         world.run(Duration.ofSeconds(1));
 
-        assertThat(asked.values()).hasSizeGreaterThanOrEqualTo(12).allMatch(times -> times <= 8);
+        assertThat(asked.values()).hasSizeGreaterThanOrEqualTo(12).allMatch(times -> times <= 2);
+    }
+
+    @Test
+    void sendersKeepTheirFunnelsWhileTheCrowdedNodeIsBehind() {
+        nextHotTurn = Duration.ofSeconds(3);
+
+        assertThat(watch(Duration.ofSeconds(6))).isGreaterThan(Duration.ofSeconds(3));
+        assertThat(talkers).hasSize(2);
+    }
+
+    private static boolean isOfLink(PeerMessage message) {
+        return message instanceof PeerMessage.LinkPacket || message instanceof PeerMessage.Relayed;
+    }
+
+    private Duration takeHotTurn() {
+        Duration time = nextHotTurn;
+        nextHotTurn = Duration.ZERO;
+        return time;
     }
 
     /** The last kernel of each other node. */

@@ -23,14 +23,21 @@ class PeerGuardTest {
     @Test
     void refusesANodeOfAnotherCluster() {
         assertRefused(
-                "west-0", new Hello(1, fingerprint, "other", "east-0", 1, LOOP, Lane.LINKS), "different clusters");
+                "west-0",
+                new Hello(PeerMessage.VERSION, fingerprint, "other", "east-0", 1, LOOP, Lane.LINKS),
+                "different clusters");
         assertRefused(
-                "west-0", new Hello(1, fingerprint + 1, cluster, "east-0", 9, LOOP, Lane.LINKS), "settings differ");
+                "west-0",
+                new Hello(PeerMessage.VERSION, fingerprint + 1, cluster, "east-0", 9, LOOP, Lane.LINKS),
+                "settings differ");
     }
 
     @Test
     void refusesAnotherVersionAStrangerAndAWrongAddress() {
-        assertRefused("west-0", new Hello(2, fingerprint, cluster, "east-0", 1, LOOP, Lane.LINKS), "versions differ");
+        assertRefused(
+                "west-0",
+                new Hello(PeerMessage.VERSION - 1, fingerprint, cluster, "east-0", 1, LOOP, Lane.LINKS),
+                "versions differ");
         assertRefused("stranger", hello("east-0"), "not in the cluster's map");
         assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
         assertRefused("west-0", new PeerMessage.CheckIn(), "not a hello");

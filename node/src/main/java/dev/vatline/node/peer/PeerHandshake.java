@@ -14,13 +14,14 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the hello of a node whose certificate was accepted, and decides whether it belongs here. */
-public final class Greeter implements Connection.Listener {
+public final class PeerHandshake implements Connection.Listener {
     private static final long PATIENCE_NANOS = 10_000_000_000L;
 
     private final Accepted connection;
     private final String name;
     private final Self self;
     private final List<Channels> channels;
+    private final Channels control;
     private final Consumer<byte[]> newerCharter;
     private final LongConsumer peersVersion;
     private final Consumer<String> complain;
@@ -32,11 +33,12 @@ public final class Greeter implements Connection.Listener {
      * @param name as its certificate gives it
      * @param channels each loop's, starting with the loop that accepts
      */
-    public Greeter(
+    public PeerHandshake(
             Accepted connection,
             String name,
             Self self,
             List<Channels> channels,
+            Channels control,
             Consumer<byte[]> newerCharter,
             LongConsumer peersVersion,
             Consumer<String> complain) {
@@ -44,6 +46,7 @@ public final class Greeter implements Connection.Listener {
         this.name = name;
         this.self = self;
         this.channels = channels;
+        this.control = control;
         this.newerCharter = newerCharter;
         this.peersVersion = peersVersion;
         this.complain = complain;
@@ -112,7 +115,7 @@ public final class Greeter implements Connection.Listener {
     private void admit(Member member, PeerMessage.Hello hello) {
         timer.cancel();
         peersVersion.accept(hello.charterVersion());
-        Channels owner = channels.get(hello.loop() % channels.size());
+        Channels owner = hello.lane() == Lane.CONTROL ? control : channels.get(hello.loop() % channels.size());
         connection.send(owner.here().encode());
         if (hello.charterVersion() > self.charter().version()) {
             connection.send(new PeerMessage.Ping().encode());

@@ -1,19 +1,19 @@
 package dev.vatline.node.peer;
 
 import dev.vatline.base.MalformedException;
+import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Connection;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to another node, whichever side opened it. */
-final class Line implements Connection.Listener, Sender {
+final class PeerConnection implements Connection.Listener, Sender {
     /** Past this, packets are dropped. Links and logs both send again. */
     private static final long MAX_BACKLOG_BYTES = 32 << 20;
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final long PING_AFTER_MILLIS = 1_000;
-    private static final long GIVE_UP_AFTER_MILLIS = 5_000;
 
     /** The slowest path that a large packet is given time to cross: about 2 MB a second. */
     private static final long SLOWEST_BYTES_PER_MILLI = 2_000;
@@ -29,11 +29,16 @@ final class Line implements Connection.Listener, Sender {
     private boolean isClosed;
     private boolean isPinged;
     private boolean isOverdue;
-    private long awaitedSinceMillis = NEVER;
+    private boolean owesAnswer;
+
+    /** When the first packet was sent since any was heard. */
+    private long silentSinceMillis = NEVER;
+
     private int largestPacketBytes;
     private @Nullable String refusal;
 
-    Line(Channels channels, int node, Lane lane, boolean isDialled, Function<Line, Connection> open) {
+    PeerConnection(
+            Channels channels, int node, Lane lane, boolean isDialled, Function<PeerConnection, Connection> open) {
         this.channels = channels;
         this.node = node;
         this.lane = lane;
@@ -52,9 +57,27 @@ final class Line implements Connection.Listener, Sender {
         return isAnswered;
     }
 
-    /** Whether a ping has gone unanswered from one check to the next. */
+    /** Whether a ping has gone unanswered for longer than expected. */
     boolean isOverdue() {
         return isOverdue;
+    }
+
+    /** Asks for a sign of life, unless it is waiting for one already. */
+    void ping() {
+        if (!isPinged) {
+            isPinged = true;
+            send(new PeerMessage.Ping().encode(), true);
+        }
+    }
+
+    /** Says that the last ping should have been answered by now. Returns whether it is overdue. */
+    boolean expectAnswer() {
+        isOverdue = isPinged;
+        return isOverdue;
+    }
+
+    boolean isBackedUp() {
+        return connection.backlogBytes() > PeerPolicy.BACKED_UP_BYTES;
     }
 
     boolean isClosed() {
@@ -64,10 +87,11 @@ final class Line implements Connection.Listener, Sender {
     /** Returns false if the packet was dropped. */
     boolean send(byte[] packet, boolean isAwaited) {
         largestPacketBytes = Math.max(largestPacketBytes, packet.length);
-        if (isAwaited && awaitedSinceMillis == NEVER) {
-            awaitedSinceMillis = channels.loop.steadyMillis();
+        if (silentSinceMillis == NEVER || (isAwaited && !owesAnswer)) {
+            silentSinceMillis = channels.loop.steadyMillis();
             channels.watch(this);
         }
+        owesAnswer |= isAwaited;
         return offer(packet);
     }
 
@@ -84,24 +108,28 @@ final class Line implements Connection.Listener, Sender {
 
     /**
      * A peer that was destroyed or cut off sends no reset, and TCP would go on retrying for minutes, ever more slowly. So
-     * a line that stays silent when it owes an answer is closed, and a new one is tried.
+     * a silent connection is replaced, but not while its bytes are acknowledged: then the peer is only slow.
      *
-     * @return whether it still owes an answer
+     * @return whether it should be checked again
      */
     boolean check(long nowMillis) {
-        if (isClosed || awaitedSinceMillis == NEVER) {
+        if (isClosed || silentSinceMillis == NEVER) {
             return false;
         }
-        long silentMillis = nowMillis - awaitedSinceMillis;
+        long silentMillis = nowMillis - silentSinceMillis;
         long allowanceMillis = isAnswered ? largestPacketBytes / SLOWEST_BYTES_PER_MILLI : 0;
-        if (silentMillis > GIVE_UP_AFTER_MILLIS + allowanceMillis) {
-            close("it does not answer");
-            return false;
-        }
-        isOverdue = isPinged;
-        if (silentMillis > PING_AFTER_MILLIS && !isPinged) {
-            isPinged = true;
-            connection.send(new PeerMessage.Ping().encode());
+        boolean isLong = silentMillis > PeerPolicy.UNREACHABLE_MILLIS + allowanceMillis;
+        if (owesAnswer) {
+            if (silentMillis > PeerPolicy.SILENT_MILLIS || (isLong && connection.mayBeUnreachable())) {
+                close("it does not answer");
+            } else if (silentMillis > PING_AFTER_MILLIS && !expectAnswer()) {
+                ping();
+            }
+        } else if (isLong) {
+            silentSinceMillis = NEVER;
+            if (connection.mayBeUnreachable()) {
+                ping();
+            }
         }
         return true;
     }
@@ -124,7 +152,8 @@ final class Line implements Connection.Listener, Sender {
             return;
         }
         largestPacketBytes = Math.max(largestPacketBytes, packet.length);
-        awaitedSinceMillis = NEVER;
+        silentSinceMillis = NEVER;
+        owesAnswer = false;
         isPinged = false;
         isOverdue = false;
         if (message instanceof PeerMessage.OfLine ofLine) {

@@ -1,0 +1,135 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.kernel.flow.PeerPolicy;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Self;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Keeps a replica from being taken for dead because it is busy. It has a loop and connections of its own, which carry no
+ * data and run no turn. While a kernel's loop is late, or its heartbeats wait behind data, this sends excuses in their
+ * place. It sends nothing while all is well, and a process that is paused or gone sends no excuse.
+ */
+public final class ControlPath implements Channels.Events {
+    /** One kernel's loop, and how many ticks ago it was given a task that it has not run yet. */
+    private static final class Watched {
+        final Channels channels;
+        final IntPredicate hasGroup;
+        int lateTicks;
+
+        Watched(Channels channels, IntPredicate hasGroup) {
+            this.channels = channels;
+            this.hasGroup = hasGroup;
+        }
+    }
+
+    private final Loop loop;
+    private final Self self;
+    private final Channels channels;
+    private final BiConsumer<Sender, PeerMessage.ForGroup> replicas;
+    private final List<Watched> watched = new ArrayList<>();
+    private List<Seat> seats = List.of();
+    private long seatsVersion = -1;
+    private boolean isStopped;
+
+    /** @param replicas takes a message to the loop of its group's replica */
+    public ControlPath(
+            Loop loop,
+            Self self,
+            Dialer dialer,
+            RandomGenerator random,
+            BiConsumer<Sender, PeerMessage.ForGroup> replicas) {
+        this.loop = loop;
+        this.self = self;
+        this.replicas = replicas;
+        channels = new Channels(loop, 0, self, dialer, random, this);
+    }
+
+    public Channels channels() {
+        return channels;
+    }
+
+    /** Speaks for the groups of the loop that has these channels. Only before {@link #start}. */
+    public void watch(Channels ofLoop, IntPredicate hasGroup) {
+        watched.add(new Watched(ofLoop, hasGroup));
+    }
+
+    public void start() {
+        loop.execute(this::tick);
+    }
+
+    public void stop() {
+        loop.execute(() -> {
+            isStopped = true;
+            channels.stop();
+        });
+    }
+
+    /** Sends a vote or a request for one past the data that waits on a log's own connection. Any loop may call it. */
+    public void send(int node, PeerMessage.Replication message) {
+        loop.execute(() -> channels.send(node, Lane.CONTROL, message, false));
+    }
+
+    @Override
+    public void received(Sender sender, PeerMessage message) {
+        if (message instanceof PeerMessage.Excuse excuse && excuse.isMutual()) {
+            sender.reply(new PeerMessage.Excuse(excuse.group(), false));
+        }
+        if (message instanceof PeerMessage.ForGroup forGroup) {
+            replicas.accept(sender, forGroup);
+        }
+    }
+
+    private void tick() {
+        if (isStopped) {
+            return;
+        }
+        loop.schedule(PeerPolicy.TICK_NANOS, this::tick);
+        followCharter();
+        seats.forEach(seat -> seat.holders().forEach(holder -> channels.warm(holder, Lane.CONTROL)));
+        for (Watched each : watched) {
+            if (each.lateTicks++ == 0) {
+                each.channels.loop.execute(() -> report(each));
+            } else {
+                excuse(each, _ -> true, false);
+            }
+        }
+    }
+
+    /** On the watched loop. */
+    private void report(Watched each) {
+        List<Integer> backedUp = each.channels.backedUp(Lane.REPLICATION);
+        loop.execute(() -> {
+            each.lateTicks = 0;
+            excuse(each, backedUp::contains, true);
+        });
+    }
+
+    private void excuse(Watched late, IntPredicate toWhom, boolean isMutual) {
+        for (Seat seat : seats) {
+            for (int holder : seat.holders()) {
+                if (holder != self.id() && toWhom.test(holder) && late.hasGroup.test(seat.kernel())) {
+                    channels.send(holder, Lane.CONTROL, new PeerMessage.Excuse(seat.kernel(), isMutual), false);
+                }
+            }
+        }
+    }
+
+    private void followCharter() {
+        Charter charter = self.charter();
+        if (charter.version() != seatsVersion) {
+            seatsVersion = charter.version();
+            seats = charter.seats().stream()
+                    .filter(seat -> seat.holders().contains(self.id()))
+                    .toList();
+            channels.charterChanged();
+        }
+    }
+}
