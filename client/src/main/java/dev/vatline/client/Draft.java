@@ -62,6 +62,15 @@ final class Draft implements Work {
         return this;
     }
 
+    boolean hasCall() {
+        for (Step step : steps) {
+            if (step instanceof Call) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     long sizeBytes() {
         long bytes = 0;
         for (Step step : steps) {

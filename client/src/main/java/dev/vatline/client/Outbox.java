@@ -36,6 +36,7 @@ final class Outbox {
     private final ArrayDeque<Watcher> watchers = new ArrayDeque<>();
     private long last;
     private long saved;
+    private long unsavedBytes;
 
     /** The number that the next request will have. */
     long next() {
@@ -46,8 +47,8 @@ final class Outbox {
         return saved;
     }
 
-    long unsavedRequests() {
-        return last - saved;
+    long unsavedBytes() {
+        return unsavedBytes;
     }
 
     boolean hasUnsent() {
@@ -59,6 +60,7 @@ final class Outbox {
     }
 
     void add(List<Act> acts, FromClient.@Nullable Once once, @Nullable Trace trace, long bytes, Fate fate) {
+        unsavedBytes += bytes;
         unsent.add(new Entry(new FromClient.Request(++last, acts, once, trace), bytes, fate));
     }
 
@@ -107,6 +109,7 @@ final class Outbox {
         while (saved < Math.min(request, last)) {
             Entry entry = sent.isEmpty() ? unsent.remove() : sent.remove();
             saved++;
+            unsavedBytes -= entry.bytes;
             entry.fate.finished();
             while (!watchers.isEmpty() && watchers.element().request <= saved) {
                 watchers.remove().then.accept(null);

@@ -42,7 +42,7 @@ final class Session implements Line.Owner {
     private final Leases leases = new Leases();
     private final Receipts receipts = new Receipts();
     private final Outbox outbox = new Outbox();
-    private final Window window = new Window();
+
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
     private final Binder binder;
     private final Inbox inbox;
@@ -53,6 +53,7 @@ final class Session implements Line.Owner {
     /** Whether a kernel may have started the session, though no answer has said so yet. */
     private boolean mayExist;
 
+    private long allowedBytes;
     private boolean resuming;
     private boolean attached;
     private boolean holdsEvents;
@@ -183,12 +184,11 @@ final class Session implements Line.Owner {
                 case ToClient.Saved(long request) -> {
                     if (request > outbox.savedRequest()) {
                         line.progressed();
-                        window.saved(request - outbox.savedRequest());
+
                         outbox.saved(request);
                     }
                 }
-                case ToClient.Slowed _ ->
-                    window.narrow(outbox.unsavedRequests(), environment.loop().steadyNanos());
+                case ToClient.Allowed(long unsavedBytes) -> allowedBytes = unsavedBytes;
                 case ToClient.Numbered(long number, Event event) -> {
                     if (receipts.accept(number, event)) {
                         line.progressed();
@@ -273,8 +273,8 @@ final class Session implements Line.Owner {
     private void pump() {
         ticker.wake();
         unbound.addAll(scope.intake.take());
-        long width = window.width(environment.loop().steadyNanos());
-        while (!unbound.isEmpty() && outbox.unsavedRequests() < width && bind(unbound.element())) {
+
+        while (!unbound.isEmpty() && bind(unbound.element())) {
             unbound.remove();
         }
         if (isOwedLeave() && !mayExist) {
@@ -287,7 +287,9 @@ final class Session implements Line.Owner {
     private boolean bind(Work work) {
         switch (work) {
             case Draft draft -> {
-                return ready.isDone() && binder.bind(draft);
+                // What is past the window waits here, where that costs the cluster nothing.
+                boolean hasRoom = outbox.unsavedBytes() < allowedBytes || !draft.hasCall();
+                return ready.isDone() && hasRoom && binder.bind(draft);
             }
             case Work.Release(Held held) -> scope.holdings.release(held);
             case Work.Drop(Held held) -> scope.holdings.drop(held);

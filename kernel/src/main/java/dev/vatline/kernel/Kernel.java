@@ -18,9 +18,6 @@ import java.util.List;
  * whose method threw anything but a {@code MalformedException} must be dropped, with its uncommitted rows.
  */
 public interface Kernel {
-    /** A client's packet is large if it has more than this. */
-    int SMALL_PACKET_BYTES = 16 << 10;
-
     /** Opens the kernel that {@code rows} hold. Empty rows are a new kernel. */
     static Kernel open(int id, Rows rows, Programs programs, Settings settings) {
         return new Machine(id, rows, programs, settings);
@@ -46,19 +43,10 @@ public interface Kernel {
     /** Takes a packet from a client. If it is malformed, this throws and nothing has changed. */
     void receiveFromClient(long connection, byte[] packet);
 
-    /**
-     * Whether a client's packets should wait in its socket, as they would only queue for a link. This ends
-     * by itself, whatever the client and the programs do.
-     */
-    boolean isClientAhead(long connection);
-
-    /** Whether a client's next large packet would probably only join a long queue for a link. */
-    boolean mayClientJoinJam(long connection);
-
     void clientDisconnected(long connection);
 
     /** Does about {@code budget} turns and other small steps, and returns whether more are ready.
-     * It stops early when the batch is full, and then does no more until it is sealed. Heavy work that its
+     * It stops early when the batch is full, and then does no more until it is sealed. A backlog that its
      * {@link Pressure} does not admit is not ready.
      */
     boolean work(int budget);
@@ -68,6 +56,9 @@ public interface Kernel {
 
     /** Whether something is waiting for a commit, or has waited long enough for one to ride on. */
     boolean shouldSeal();
+
+    /** Whether so much has changed that no more work is done until the next seal. */
+    boolean isBatchFull();
 
     /** Writes every change to the rows, and returns the packets that may leave once those have committed. */
     List<Output> seal();

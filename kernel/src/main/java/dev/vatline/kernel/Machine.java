@@ -1,18 +1,19 @@
 package dev.vatline.kernel;
 
+import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
-import dev.vatline.kernel.link.Headings;
+import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Restored;
+import dev.vatline.kernel.store.Slice;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.kernel.store.Stint;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Programs;
@@ -21,6 +22,7 @@ import dev.vatline.kernel.vat.Hosting;
 import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** The kernel: takes the agenda's tasks in turn, and decides when what they did is worth a commit. */
 final class Machine implements Kernel {
@@ -35,8 +37,9 @@ final class Machine implements Kernel {
     private final Alarms alarms;
     private final Hosting hosting;
     private final Protocol protocol;
-    private final Headings headings;
+
     private Pressure pressure = Pressure.NONE;
+    private final LongSupplier clock = () -> pressure.nanos();
     private boolean hasStarted;
     private long steadyMillis;
     private long aheadSinceMillis;
@@ -52,7 +55,6 @@ final class Machine implements Kernel {
         alarms = new Alarms(store);
         hosting = new Hosting(store, settings, agenda, alarms, programs);
         protocol = hosting.protocol;
-        headings = new Headings(protocol.links);
     }
 
     @Override
@@ -82,6 +84,8 @@ final class Machine implements Kernel {
     @Override
     public void receive(int peer, byte[] packet) {
         store.noteBytes(packet.length);
+        // No vat has serial number zero.
+        agenda.workFor(Names.of(Math.floorMod(peer, Names.MAX_KERNELS), 0, Names.Kind.RECORD));
         protocol.router.receive(peer, packet);
     }
 
@@ -98,60 +102,46 @@ final class Machine implements Kernel {
     @Override
     public void receiveFromClient(long connection, byte[] packet) {
         store.noteBytes(packet.length);
-        if (packet.length > SMALL_PACKET_BYTES) {
-            headings.follow(connection, () -> hosting.clients.receive(connection, packet));
-        } else {
-            hosting.clients.receive(connection, packet);
-        }
-    }
-
-    @Override
-    public boolean isClientAhead(long connection) {
-        return hosting.clients.crowdsLink(connection);
-    }
-
-    @Override
-    public boolean mayClientJoinJam(long connection) {
-        return headings.mayJoinJam(connection);
+        agenda.workFor(hosting.clients.flowOf(connection));
+        hosting.clients.receive(connection, packet);
     }
 
     @Override
     public void clientDisconnected(long connection) {
-        headings.forget(connection);
+
         hosting.clients.disconnected(connection);
     }
 
     @Override
     public boolean work(int budget) {
         for (int rung = 0; rung < STEP_ALARMS && alarms.dueMillis() <= store.timeMillis(); rung++) {
-            hosting.scheduler.ring(alarms.takeFirst());
+            Alarms.Alarm alarm = alarms.takeFirst();
+            agenda.workFor(alarm.vat());
+            hosting.scheduler.ring(alarm, new Slice(store, clock));
             protocol.router.endStep();
         }
-        for (int steps = 0; steps < budget && !agenda.isEmpty() && !store.isBatchFull(); steps++) {
-            boolean admitsHeavy = pressure.admitsHeavyWork();
-            Agenda.Task task = pressure.wantsOnlyBriefWork() ? agenda.takeBrief() : agenda.take(admitsHeavy);
+        for (int steps = 0; steps < budget && !store.isBatchFull(); ) {
+            Agenda.Task task = agenda.take(pressure.admitsBacklog());
             if (task == null) {
                 break;
             }
-            if (!admitsHeavy && looksHeavy(task)) {
-                agenda.putOff(task);
-                continue;
+            Slice slice = new Slice(store, clock);
+            steps += run(task, budget - steps, slice);
+            long costNanos = slice.costNanos();
+            agenda.finish(costNanos);
+            if (costNanos >= Costs.QUANTUM_NANOS && slice.isHeavy()) {
+                pressure.didHeavyWork(costNanos);
             }
-            Stint stint = new Stint(store);
-            steps += run(task, budget - steps) - 1;
-            if (stint.isHeavy()) {
-                pressure.didHeavyWork(stint.bytes());
-            }
-            if (pressure.isLate() || (stint.isHeavy() && !pressure.admitsHeavyWork())) {
+            if (pressure.isLate()) {
                 break;
             }
         }
-        return agenda.hasTask(pressure.admitsHeavyWork()) || alarms.dueMillis() <= store.timeMillis();
+        return agenda.hasTask(pressure.admitsBacklog()) || alarms.dueMillis() <= store.timeMillis();
     }
 
     @Override
     public long millisUntilDue() {
-        if (!agenda.isEmpty() || shouldSeal()) {
+        if (agenda.size() > 0 || shouldSeal()) {
             return 0;
         }
         long sealMillis = Math.min(lazySealMillis, protocol.links.dueMillis());
@@ -167,6 +157,11 @@ final class Machine implements Kernel {
         return Math.min(lazySealMillis, protocol.links.dueMillis()) <= steadyMillis
                 || hosting.clients.dueMillis() <= store.timeMillis()
                 || store.isBatchFull();
+    }
+
+    @Override
+    public boolean isBatchFull() {
+        return store.isBatchFull();
     }
 
     @Override
@@ -262,23 +257,15 @@ final class Machine implements Kernel {
         return isBroken;
     }
 
-    private boolean looksHeavy(Agenda.Task task) {
-        return switch (task.kind()) {
-            case VAT -> hosting.scheduler.looksHeavy(task.subject());
-            case PLACE -> protocol.forwarding.hasLongQueue(task.subject());
-            case POSITION, SEAM, POSTPONED, LINGERING -> false;
-        };
-    }
-
     /** Returns how many steps the task counts as. */
-    private int run(Agenda.Task task, int budget) {
+    private int run(Agenda.Task task, int budget, Slice slice) {
         int steps = 1;
         switch (task.kind()) {
             case VAT -> {
                 hosting.lookahead.beforeSlice(task.subject());
-                steps = hosting.scheduler.run(task.subject(), budget, pressure);
+                steps = hosting.scheduler.run(task.subject(), budget, slice);
             }
-            case PLACE -> protocol.forwarding.drain(task.subject());
+            case PLACE -> protocol.forwarding.drain(task.subject(), slice);
             case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }

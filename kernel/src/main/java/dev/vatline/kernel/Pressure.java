@@ -4,23 +4,23 @@ package dev.vatline.kernel;
 public interface Pressure {
     Pressure NONE = new Pressure() {};
 
+    /** A steady clock, by which flows are charged for the processor. */
+    default long nanos() {
+        return 0;
+    }
+
     /** Whether the present {@link Kernel#work} has gone on for long enough. */
     default boolean isLate() {
         return false;
     }
 
-    /** Whether the present {@link Kernel#work} should do only what is expected to be brief. */
-    default boolean wantsOnlyBriefWork() {
-        return false;
-    }
-
-    /** Whether work that sends or saves much may go on now. If not, it is put off, and the rest goes ahead. */
-    default boolean admitsHeavyWork() {
+    /** Whether flows that have spent their quantum may go on now. The others always may. */
+    default boolean admitsBacklog() {
         return true;
     }
 
     /** Hears of each task that turned out to be heavy. */
-    default void didHeavyWork(long bytes) {}
+    default void didHeavyWork(long costNanos) {}
 
     /** What has been put out for one client, and is waiting for its socket. */
     default long unwrittenBytes(long connection) {

@@ -163,7 +163,7 @@ class CapsTest {
     }
 
     @Test
-    void aClientIsSlowedByLateReceiptsAndThenCutWithItsSavedSendsIntact() {
+    void aClientIsToldToWaitAndThenCutWithItsSavedSendsIntact() {
         Caller flooder = script.caller(0, "flooder", false);
         script.on("promise", play -> {
             Act.MakePromise made = play.makePromise();
@@ -180,9 +180,11 @@ class CapsTest {
         calls.subList(0, 30)
                 .forEach(text -> flooder.send(new Act.Send(target, padded(text, MESSAGE_BYTES), Names.NONE)));
         script.rig.clock.runFor(1000);
-        assertThat(flooder.line.allSaved()).isFalse();
+        assertThat(flooder.line.allowedBytes()).isZero();
         script.rig.clock.runFor(1100);
-        assertThat(flooder.line.allSaved()).isTrue();
+        assertThat(flooder.line.allowedBytes())
+                .as("a tenth of a second at the slowest pace")
+                .isEqualTo(1000);
 
         calls.subList(30, 60)
                 .forEach(text -> flooder.send(new Act.Send(target, padded(text, MESSAGE_BYTES), Names.NONE)));

@@ -150,7 +150,7 @@ class FormatsTest {
                 new ToClient.Saved(2),
                 new ToClient.Ended(ToClient.Cause.EXPIRED, "why"),
                 new ToClient.Displaced(),
-                new ToClient.Slowed()));
+                new ToClient.Allowed(7)));
         Stream.of(
                         new Event.Lease(3, 4),
                         new Event.Published("label", OBJECT),

@@ -76,16 +76,32 @@ class LinksTest {
     }
 
     @Test
-    void aSilentPeerIsSentOnlyALittleAgainUntilItAnswers() {
+    void aSilentPeerIsSentNoFrameAgainUntilItSaysThatItLacksThem() {
         numbered("m", 20).forEach(text -> call(1, padded(text, 10_000), 0));
-        List<Output.ForKernel> again = step(sender, SETTINGS.resendMillis());
-        assertThat(again.stream().mapToInt(each -> each.packet().length).sum()).isBetween(10_000, 100_000);
 
-        again.forEach(each -> receiver.receive(0, each.packet()));
+        List<Output.ForKernel> probes = step(sender, SETTINGS.resendMillis());
+        assertThat(probes).singleElement().matches(probe -> probe.packet().length < 50);
+
+        probes.forEach(each -> receiver.receive(0, each.packet()));
         step(receiver, 0).forEach(answer -> sender.receive(1, answer.packet()));
         step(sender, SETTINGS.resendMillis()).forEach(rest -> receiver.receive(0, rest.packet()));
         step(receiver, 0);
         assertThat(seen).hasSize(20);
+    }
+
+    @Test
+    void aPeerThatWasOnlySlowIsSentNothingTwice() {
+        List<byte[]> late = numbered("m", 20).stream()
+                .map(text -> call(1, padded(text, 10_000), 0))
+                .toList();
+        List<Output.ForKernel> probes = step(sender, SETTINGS.resendMillis());
+
+        late.forEach(packet -> receiver.receive(0, packet));
+        probes.forEach(probe -> receiver.receive(0, probe.packet()));
+        step(receiver, 0).forEach(answer -> sender.receive(1, answer.packet()));
+
+        assertThat(seen).hasSize(20);
+        assertThat(step(sender, 2 * SETTINGS.resendMillis())).allMatch(each -> each.packet().length < 1_000);
     }
 
     @Test

@@ -258,7 +258,7 @@ class RareOrdersTest {
     void aVatThatEndsWithAnswersAndDeadObjectsInItsInboxLeavesNothing() {
         script.on("new", play -> play.returns(play.makeObject()));
         script.on("flood", play -> {
-            numbered("m", 200).forEach(text -> play.tell(play.self(), text));
+            numbered("m", 2000).forEach(text -> play.tell(play.self(), text));
             play.await(play.call(play.argument(0), value("new")), value("never"));
             play.tell(play.argument(0), "forget", play.makeObject());
             play.tell(Names.host(1), "kill", play.self());
@@ -274,7 +274,7 @@ class RareOrdersTest {
         client.tell(bob, "flood", script.vat("ann", 1));
         script.settle();
 
-        assertThat(script.seen).contains("forget").doesNotContain("never", "m 199");
+        assertThat(script.seen).contains("forget").doesNotContain("never", "m 1999");
     }
 
     @Test

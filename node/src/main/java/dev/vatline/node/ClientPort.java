@@ -117,9 +117,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
             reassuredNanos = shard.loop.steadyNanos();
             pong();
         }
-        return stage instanceof Attached attached
-                ? attached.driver.admitsBulk(attached.number)
-                : stage instanceof Welcomed;
+        return stage instanceof Attached attached ? attached.driver.hasRoomForBulk() : stage instanceof Welcomed;
     }
 
     @Override

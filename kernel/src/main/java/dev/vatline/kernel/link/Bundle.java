@@ -2,30 +2,39 @@ package dev.vatline.kernel.link;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import java.util.ArrayList;
-import java.util.List;
+import dev.vatline.kernel.flow.Costs;
 
-/** Consecutive frames of one link, encoded once. They are stored, sent and acknowledged together. */
-record Bundle(long firstSequence, int frames, byte[] bytes) {
+/**
+ * Consecutive frames of one link, encoded once. They are stored and acknowledged together, and travel as one {@link
+ * Chunk}, or as several if they are large.
+ *
+ * @param inline its bytes, or nothing if those are in {@link ChunkRows}
+ */
+record Bundle(long firstSequence, int frames, byte[] inline, int sizeBytes) {
     long lastSequence() {
         return firstSequence + frames - 1;
     }
 
-    List<Envelope> open(int sender, int receiver) {
-        return Decoder.whole(bytes, in -> {
-            List<Envelope> envelopes = new ArrayList<>();
-            for (int i = 0; i < frames; i++) {
-                envelopes.add(Envelope.read(receiver, Position.of(sender, firstSequence + i), in));
-            }
-            return envelopes;
-        });
+    int chunks() {
+        return inline.length == sizeBytes ? 1 : Math.ceilDiv(sizeBytes, Chunk.BYTES);
+    }
+
+    /** What its chunks count as, from one of them on. */
+    long costFrom(int chunk) {
+        return sizeBytes - (long) chunk * Chunk.BYTES + (long) frames * Costs.FRAME_BYTES;
     }
 
     void write(Encoder out) {
-        out.number(firstSequence).number(frames).bytes(bytes);
+        out.number(firstSequence).number(frames).bytes(inline);
+        if (inline.length != sizeBytes) {
+            out.number(sizeBytes);
+        }
     }
 
     static Bundle read(Decoder in) {
-        return new Bundle(in.amount(), in.count(), in.bytes());
+        long firstSequence = in.amount();
+        int frames = in.count();
+        byte[] inline = in.bytes();
+        return new Bundle(firstSequence, frames, inline, inline.length > 0 ? inline.length : in.count());
     }
 }

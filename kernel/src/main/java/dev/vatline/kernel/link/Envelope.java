@@ -2,6 +2,9 @@ package dev.vatline.kernel.link;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +17,11 @@ public final class Envelope {
     private final int receiver;
     private final long position;
     private final long[] after;
+    private final long flow;
     private @Nullable Frame frame;
 
-    Envelope(int receiver, long position, long[] after) {
+    Envelope(int receiver, long position, long[] after, long flow) {
+        this.flow = flow;
         this.receiver = receiver;
         this.position = position;
         this.after = after;
@@ -34,6 +39,22 @@ public final class Envelope {
         return after;
     }
 
+    /** Whose work it is. Only its sender knows. */
+    long flow() {
+        return flow;
+    }
+
+    /** About what it will take of a grant, before it is encoded. */
+    long roughCost() {
+        return Costs.FRAME_BYTES
+                + switch (frame()) {
+                    case Call call -> call.steps().sizeBytes();
+                    case Frame.Resolved resolved -> resolved.answer().sizeBytes();
+                    case Frame.Resolve(long _, Answer answer) -> answer.sizeBytes();
+                    default -> 0L;
+                };
+    }
+
     public Frame frame() {
         return Objects.requireNonNull(frame, "an envelope was left empty");
     }
@@ -49,7 +70,7 @@ public final class Envelope {
     }
 
     static Envelope read(int receiver, long position, Decoder in) {
-        Envelope envelope = new Envelope(receiver, position, in.names());
+        Envelope envelope = new Envelope(receiver, position, in.names(), SendQueue.SHARED);
         envelope.fill(Frame.read(in));
         return envelope;
     }

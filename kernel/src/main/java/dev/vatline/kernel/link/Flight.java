@@ -1,27 +1,85 @@
 package dev.vatline.kernel.link;
 
-/**
- * The bytes that all of a kernel's links have sent and not had acknowledged, since a slow socket keeps them in memory.
- * Links that have timed out have a budget of their own, so a region that is cut off does not hold up the others.
- */
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** The packets with chunks that one link has sent, and that its peer has not reported hearing. */
 final class Flight {
-    private final long budgetBytes;
-    private long movingBytes;
-    private long doubtfulBytes;
-
-    Flight(long budgetBytes) {
-        this.budgetBytes = budgetBytes;
+    /** What all of a kernel's links have on their way to peers that answer. A slow socket keeps it in memory. */
+    static final class Total {
+        long cost;
     }
 
-    boolean isFull(boolean isDoubtful) {
-        return (isDoubtful ? doubtfulBytes : movingBytes) >= budgetBytes;
+    private record Sent(long number, long lowestSequence, long cost, long sharedCost) {}
+
+    private final Deque<Sent> packets = new ArrayDeque<>(2);
+    private final Total total;
+    private long cost;
+    private long sharedCost;
+    private long countedCost;
+
+    Flight(Total total) {
+        this.total = total;
     }
 
-    void add(boolean isDoubtful, long bytes) {
-        if (isDoubtful) {
-            doubtfulBytes += bytes;
-        } else {
-            movingBytes += bytes;
+    long cost() {
+        return cost;
+    }
+
+    /** The part that came from the queue of light flows. */
+    long sharedCost() {
+        return sharedCost;
+    }
+
+    long totalCost() {
+        return total.cost;
+    }
+
+    /** Adds a chunk to a packet, which is the latest. */
+    void add(long number, Chunk chunk, boolean isShared) {
+        Sent before = !packets.isEmpty() && packets.getLast().number == number
+                ? packets.removeLast()
+                : new Sent(number, Long.MAX_VALUE, 0, 0);
+        long shared = isShared ? chunk.cost() : 0;
+        packets.add(new Sent(
+                number,
+                Math.min(before.lowestSequence, chunk.firstSequence()),
+                before.cost + chunk.cost(),
+                before.sharedCost + shared));
+        cost += chunk.cost();
+        sharedCost += shared;
+        count(cost);
+    }
+
+    /** Forgets the packets up to one, which have arrived or never will. Returns whether there were any. */
+    boolean land(long number) {
+        long before = cost;
+        while (!packets.isEmpty() && packets.element().number <= number) {
+            Sent sent = packets.remove();
+            cost -= sent.cost;
+            sharedCost -= sent.sharedCost;
         }
+        count(cost);
+        return cost < before;
+    }
+
+    /** Whether part of the bundle that starts with a frame is on its way, given that no earlier one is needed. */
+    boolean mayCarry(long sequence) {
+        for (Sent sent : packets) {
+            if (sent.lowestSequence <= sequence) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A region that is cut off must not hold up the others. */
+    void leaveTotal() {
+        count(0);
+    }
+
+    private void count(long newCost) {
+        total.cost += newCost - countedCost;
+        countedCost = newCost;
     }
 }

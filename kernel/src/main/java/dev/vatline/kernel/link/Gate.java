@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a frame pass once everything in its {@code after} has passed, and parks it until then. A parked frame holds up
- * only the frames that name it. A position has passed if its link has got that far and it is not parked, so no record
+ * only the frames that name it. A position has passed if it has arrived and is not parked, so no record
  * is kept of delivered frames.
  */
 public final class Gate {
@@ -24,7 +24,9 @@ public final class Gate {
 
     /** How far the link from one kernel has got. */
     static final class Arrivals {
+        /** The highest that has arrived. Some before it may be in {@link Gaps}. */
         long received;
+
         long parked;
 
         /** No frame before this one is parked. */
@@ -60,6 +62,7 @@ public final class Gate {
     private final Store store;
     private final Agenda agenda;
     private final Seams seams;
+    private final Gaps gaps;
     private final Table<Arrivals> arrivals;
     private final Table<Parked> parked;
     private final Table<Long> obstacles;
@@ -68,16 +71,26 @@ public final class Gate {
         this.store = store;
         this.agenda = agenda;
         this.seams = seams;
+        gaps = new Gaps(store);
         arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
         obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
         parked = store.table(Space.PARKED, Parked::write, in -> Parked.read(store.kernel(), in));
     }
 
-    /** Takes the next frame of a link. Returns whether it passes, and then it must be acted on at once. */
+    /** Takes a frame that has not come before. Returns whether it passes, and then it must be acted on at once. */
     public boolean arrive(Envelope envelope) {
         Arrivals link = arrivals.editOrAdd(Position.sender(envelope.position()), 0, Arrivals::new);
         boolean passes = tryToPass(envelope, link);
-        link.received = Position.sequence(envelope.position());
+        long position = envelope.position();
+        long next = Position.of(Position.sender(position), link.received + 1);
+        if (gaps.covers(position, position)) {
+            gaps.fill(position);
+        } else if (position >= next) {
+            if (position > next) {
+                gaps.add(next, position - 1);
+            }
+            link.received = Position.sequence(position);
+        }
         return passes;
     }
 
@@ -115,11 +128,23 @@ public final class Gate {
         if (link == null) {
             return position == Position.NONE;
         }
-        return Position.sequence(position) <= link.received && (link.parked == 0 || parked.peek(position, 0) == null);
+        return Position.sequence(position) <= link.received
+                && !gaps.covers(position, position)
+                && (link.parked == 0 || parked.peek(position, 0) == null);
     }
 
-    /** The sequence number of the last frame that has come from a kernel. */
+    /** Whether none of a kernel's frames from {@code first} to {@code last} has come. */
+    boolean lacks(int sender, long first, long last) {
+        return first > highest(sender) || gaps.covers(Position.of(sender, first), Position.of(sender, last));
+    }
+
+    /** Every frame from a kernel up to this sequence number has come. */
     long received(int sender) {
+        return gaps.firstMissing(sender, highest(sender) + 1) - 1;
+    }
+
+    /** No frame from a kernel after this sequence number has come. */
+    long highest(int sender) {
         Arrivals link = arrivals.peek(sender, 0);
         return link == null ? 0 : link.received;
     }
@@ -136,7 +161,7 @@ public final class Gate {
             link.lowestParked = Position.sequence(
                     parked.keys(new Key(lowest, 0), end, 1).getFirst().major());
         }
-        return link.lowestParked - 1;
+        return Math.min(link.lowestParked - 1, received(sender));
     }
 
     private boolean tryToPass(Envelope envelope, Arrivals link) {
@@ -174,5 +199,6 @@ public final class Gate {
                         next == null ? Position.NONE : next,
                         new Fact.Obstacle(obstacle, kind == FOR_SEAM, store.timeMillis())));
         link.parked++;
+        link.lowestParked = Math.min(link.lowestParked, Position.sequence(envelope.position()));
     }
 }

@@ -2,28 +2,38 @@ package dev.vatline.kernel.link;
 
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.flow.Grants;
+import dev.vatline.kernel.flow.Window;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Decides when to send what to one peer, over a network that may lose, repeat or reorder packets. It sends again from
- * the first unacknowledged frame. Nothing here is stored: a new leader just starts from there.
+ * Decides when to send what to one peer, over a network that may lose, repeat or reorder packets. Nothing here is stored:
+ * a new leader starts from the first unacknowledged frame.
+ *
+ * <p>Frames go again only on evidence: the route has changed, or the peer has heard a later packet and still lacks them. A
+ * peer that is silent gets only small probes, less and less often, so being slow brings it no more work.
  */
 final class Link {
     private static final long NEVER = Long.MAX_VALUE;
-
-    private static final int DOUBTFUL_WINDOW_BYTES = 64 << 10;
     private static final int PACKET_BYTES = 256 << 10;
-    private static final int FRAME_COST_BYTES = 400;
-    private static final int MAX_DOUBLINGS = 2;
-    private static final int REPLY_BYTES = 1 << 20;
 
-    /** A sender with less than this unacknowledged is held back by no window. */
+    /** A large grant is used over several milliseconds, or it would all be ahead of the next small frame. */
+    private static final int BYTES_PER_MILLI = PACKET_BYTES;
+
+private static final int MOST_PACED_MILLIS = 8;
+
+    private static final int MAX_DOUBLINGS = 2;
+
+    /** The report on less than this waits longer for other traffic. */
     private static final int QUIET_BYTES = 8 << 10;
 
     final int peer;
     final Outbox outbox;
     private final Settings settings;
+    private final Gate gate;
+    private final Grants grants;
+    private final Grants.Share share;
     private final Flight flight;
 
     /** Its key in the set of links that wait for a time. */
@@ -31,30 +41,38 @@ final class Link {
 
     boolean isTouched;
 
-    private long transmitted;
-    private long inFlightBytes;
-    private long owedBytes;
-    private long rewoundAt = -1;
+    private long lastSent;
+    private long lastHeard;
+    private long windowBytes;
+    private long windowMillis;
+    private long unreportedBytes;
     private long transmitMillis = NEVER;
-    private long resendMillis = NEVER;
+    private long probeMillis = NEVER;
     private long owedSinceMillis = NEVER;
-    private int timeouts;
-    private boolean owesReply;
+    private long silentSinceMillis = NEVER;
+    private long pacedMillis = NEVER;
+private int leftBytes = BYTES_PER_MILLI;
+private int probes;
+    private boolean owesReport;
     private boolean asks;
-    private boolean sawGap;
-    private boolean waitsForWindow;
-    private boolean isCountedAsDoubtful;
+    private boolean isBlocked;
 
-    Link(int peer, Outbox outbox, Settings settings, Flight flight) {
-        this.flight = flight;
+    /** Whether it has said that it waits for a grant, since it last sent a chunk. */
+    private boolean hasAsked;
+
+    Link(int peer, Outbox outbox, Settings settings, Gate gate, Grants grants, Flight flight) {
         this.peer = peer;
         this.outbox = outbox;
         this.settings = settings;
-        transmitted = outbox.acknowledged();
+        this.gate = gate;
+        this.grants = grants;
+        this.flight = flight;
+        share = grants.open(peer);
+        windowBytes = grants.allowanceBytes();
     }
 
     long dueMillis() {
-        return Math.min(transmitMillis, resendMillis);
+        return Math.min(transmitMillis, probeMillis);
     }
 
     /** How long frames have waited with no acknowledgment of any. */
@@ -62,14 +80,10 @@ final class Link {
         return owedSinceMillis == NEVER ? 0 : nowMillis - owedSinceMillis;
     }
 
-    /**
-     * Whether the link is moving, and has more than this unacknowledged. Small frames take their receiver longer than
-     * their bytes suggest. They count for more, but not so much that a sender would wait with no acknowledgment due.
-     */
-    boolean isMovingWith(long limitBytes) {
-        long bytes = outbox.backlogBytes();
-        long frames = outbox.sealed() - outbox.acknowledged();
-        return timeouts == 0 && bytes + Math.min(frames * FRAME_COST_BYTES, bytes * 3 / 2) > limitBytes;
+    /** Whether it has more than it can move soon, and a peer that will come back for it. */
+    boolean isBacklogged(long nowMillis) {
+        return wantedBytes() > Window.LINK_BACKLOG_BYTES
+                && (silentSinceMillis == NEVER || nowMillis - silentSinceMillis < Window.SILENT_LINK_MILLIS);
     }
 
     /** Sends what is waiting at the next seal, or lets it wait a little for other traffic. */
@@ -78,107 +92,151 @@ final class Link {
     }
 
     /** Notes that the peer should hear how far its frames have got. */
-    void oweReply(long nowMillis, int receivedBytes, boolean isUrgent) {
-        owesReply = true;
-        owedBytes += receivedBytes;
-        if (isUrgent || owedBytes >= QUIET_BYTES) {
-            transmitBy(nowMillis, isUrgent || owedBytes >= REPLY_BYTES);
+    void oweReport(long nowMillis, boolean isUrgent) {
+        owesReport = true;
+        if (isUrgent || unreportedBytes >= QUIET_BYTES) {
+            transmitBy(nowMillis, isUrgent);
         } else {
             transmitMillis = Math.min(transmitMillis, nowMillis + settings.quietAcknowledgmentMillis());
         }
     }
 
-    void reportGap(long nowMillis) {
-        sawGap = true;
-        oweReply(nowMillis, 0, true);
+    /** Starts again with a peer that may have a new leader, and so has granted nothing. */
+    void reroute(long nowMillis) {
+        probes = 0;
+        probeMillis = NEVER;
+        windowBytes = grants.allowanceBytes();
+        rewind(nowMillis);
+    }
+
+    void heard(Packet packet, long nowMillis) {
+        silentSinceMillis = NEVER;
+        heard(packet.report(), nowMillis);
+        long cost = 0;
+        for (Chunk chunk : packet.chunks()) {
+            cost += chunk.cost();
+            unreportedBytes += chunk.bytes().length;
+        }
+        grants.used(share, cost, packet.wantedBytes(), nowMillis);
+        boolean isAfterGap = packet.number() > lastHeard + 1;
+        lastHeard = packet.number();
+        if (cost > 0 || packet.asks() || isAfterGap) {
+            oweReport(nowMillis, packet.asks() || isAfterGap);
+        }
+    }
+
+    /** Puts out what is due. The outbox must have been sealed. */
+    void transmit(long nowMillis, List<Output> outputs) {
+        if (probeMillis <= nowMillis) {
+            probes++;
+            probeMillis = NEVER;
+            flight.leaveTotal();
+            asks = true;
+            transmitBy(nowMillis, true);
+        }
+        if (transmitMillis > nowMillis) {
+            return;
+        }
+        if (nowMillis - windowMillis >= Grants.LAPSE_MILLIS) {
+            windowBytes = Math.min(windowBytes, grants.allowanceBytes());
+        }
+        if (pacedMillis != nowMillis) {
+    // Only time in which it had something to send counts.
+    leftBytes = BYTES_PER_MILLI * (leftBytes > 0 || isBlocked ? 1 : Math.clamp(nowMillis - pacedMillis, 1, MOST_PACED_MILLIS));
+    pacedMillis = nowMillis;
+}
+do { List<Chunk> chunks = nextChunks(Math.min(leftBytes, PACKET_BYTES));
+            isBlocked = !outbox.unsent.isEmpty() && !canSend();
+            hasAsked &= chunks.isEmpty();
+            asks |= isBlocked && !hasAsked;
+            hasAsked |= isBlocked;
+            if (!chunks.isEmpty() || asks || owesReport) {
+                Output.ForKernel packet = packet(chunks, nowMillis);
+                outputs.add(packet);
+                leftBytes -= packet.packet().length;
+            }
+        } while (canSend() && leftBytes > 0);
+        transmitMillis = canSend() ? nowMillis + 1 : NEVER;
+leftBytes = outbox.unsent.isEmpty() ? Math.max(1, leftBytes) : leftBytes;
+        if (owedSinceMillis == NEVER && outbox.acknowledged() < outbox.sent()) {
+            owedSinceMillis = nowMillis;
+        }
+        if (probeMillis == NEVER && outbox.passed() < outbox.sent()) {
+            probeMillis = nowMillis + (settings.resendMillis() << Math.min(probes, MAX_DOUBLINGS));
+        }
+    }
+
+    private void heard(Packet.Report report, long nowMillis) {
+        long before = outbox.acknowledged() + outbox.passed();
+        outbox.acknowledge(report.received(), report.passed());
+        // A higher number than it has sent was an earlier leader's.
+        boolean hasLanded = report.heard() <= lastSent && flight.land(report.heard());
+        windowBytes = report.windowBytes();
+        windowMillis = nowMillis;
+        if (hasLanded || outbox.acknowledged() + outbox.passed() > before) {
+            owedSinceMillis = outbox.acknowledged() < outbox.sent() ? nowMillis : NEVER;
+            probes = 0;
+            probeMillis = outbox.passed() < outbox.sealed() ? nowMillis + settings.resendMillis() : NEVER;
+        }
+        long missing = outbox.acknowledged() + 1;
+        if (missing <= outbox.sealed() && !flight.mayCarry(missing) && !outbox.unsent.startsWith(missing)) {
+            rewind(nowMillis);
+        } else if (isBlocked && canSend()) {
+            transmitBy(nowMillis, true);
+        }
     }
 
     /** Starts again from the first unacknowledged frame, if the peer has anything left to confirm. */
-    void rewind(long nowMillis) {
+    private void rewind(long nowMillis) {
+        flight.land(lastSent);
+        outbox.rewind();
         if (outbox.passed() < outbox.sent()) {
-            transmitted = outbox.acknowledged();
-            rewoundAt = transmitted;
-            setInFlight(0);
             asks = true;
             transmitBy(nowMillis, true);
         }
     }
 
-    void reroute(long nowMillis) {
-        timeouts = 0;
-        resendMillis = NEVER;
-        rewind(nowMillis);
+    /** A packet ends with any chunk that is only part of a bundle, so that the receiver can check it before it acts. */
+    private List<Chunk> nextChunks(int mostBytes) {
+        List<Chunk> chunks = new ArrayList<>();
+        for (int bytes = 0; bytes < mostBytes && canSend(); ) {
+            boolean isInTurn = hasRoom();
+            long queue = isInTurn ? outbox.unsent.next() : SendQueue.SHARED;
+            Chunk chunk = outbox.takeChunk(queue, isInTurn);
+            chunks.add(chunk);
+            flight.add(lastSent + 1, chunk, queue == SendQueue.SHARED);
+            bytes += chunk.count() > 1 ? PACKET_BYTES : chunk.bytes().length;
+        }
+        return chunks;
     }
 
-    void heard(Packet packet, long nowMillis) {
-        long before = outbox.acknowledged() + outbox.passed();
-        setInFlight(Math.max(0, inFlightBytes - outbox.acknowledge(packet.received(), packet.passed())));
-        transmitted = Math.max(transmitted, outbox.acknowledged());
-        if (outbox.acknowledged() + outbox.passed() > before) {
-            owedSinceMillis = outbox.acknowledged() < outbox.sent() ? nowMillis : NEVER;
-            timeouts = 0;
-            resendMillis = outbox.passed() < transmitted ? nowMillis + settings.resendMillis() : NEVER;
-            if (waitsForWindow) {
-                transmitBy(nowMillis, true);
-            }
-        }
-        if (packet.sawGap() && packet.received() == outbox.acknowledged() && rewoundAt != packet.received()) {
-            rewind(nowMillis);
-        }
-        if (packet.asks()) {
-            oweReply(nowMillis, 0, true);
-        }
+    /** Light flows may overdraw a window that heavy ones have filled, or they would wait for a round trip. */
+    private boolean canSend() {
+        return hasRoom()
+                ? !outbox.unsent.isEmpty()
+                : outbox.unsent.hasShared() && flight.sharedCost() < Math.min(windowBytes, grants.allowanceBytes());
     }
 
-    /** Puts out what is due. The outbox must have been sealed. */
-    void transmit(long nowMillis, Gate gate, List<Output> outputs) {
-        if (resendMillis <= nowMillis) {
-            timeouts++;
-            resendMillis = NEVER;
-            rewind(nowMillis);
-        }
-        if (transmitMillis > nowMillis) {
-            return;
-        }
-        for (List<Bundle> bundles = nextBundles(); !bundles.isEmpty() || owesReply || asks; bundles = nextBundles()) {
-            Packet packet =
-                    new Packet(gate.received(peer), gate.passed(peer), outbox.acknowledged(), asks, sawGap, bundles);
-            outputs.add(new Output.ForKernel(peer, packet.encode(), asks || !bundles.isEmpty()));
-            owesReply = false;
-            asks = false;
-            sawGap = false;
-            owedBytes = 0;
-        }
-        waitsForWindow = transmitted < outbox.sent();
-        // No acknowledgment of its own will come to wake a link that is waiting for the others.
-        transmitMillis = waitsForWindow && inFlightBytes == 0 ? nowMillis + Links.CROWDED_MILLIS : NEVER;
-        if (owedSinceMillis == NEVER && outbox.acknowledged() < outbox.sent()) {
-            owedSinceMillis = nowMillis;
-        }
-        if (resendMillis == NEVER && outbox.passed() < outbox.sent()) {
-            resendMillis = nowMillis + (settings.resendMillis() << Math.min(timeouts, MAX_DOUBLINGS));
-        }
+    private boolean hasRoom() {
+        long cost = flight.cost();
+        return cost < windowBytes
+                && (cost < grants.allowanceBytes()
+                        || flight.totalCost() < settings.caps().leavingBytes());
     }
 
-    private List<Bundle> nextBundles() {
-        List<Bundle> bundles = new ArrayList<>();
-        boolean isDoubtful = timeouts > 0;
-        long limit = Math.min(inFlightBytes + PACKET_BYTES, isDoubtful ? DOUBTFUL_WINDOW_BYTES : Links.WINDOW_BYTES);
-        while (transmitted < outbox.sent()
-                && inFlightBytes < limit
-                && (outbox.backlogBytes() <= DOUBTFUL_WINDOW_BYTES || !flight.isFull(isDoubtful))) {
-            Bundle bundle = outbox.bundleAfter(transmitted);
-            bundles.add(bundle);
-            transmitted = bundle.lastSequence();
-            setInFlight(inFlightBytes + bundle.bytes().length);
-        }
-        return bundles;
+    private Output.ForKernel packet(List<Chunk> chunks, long nowMillis) {
+        var report = new Packet.Report(
+                lastHeard, gate.highest(peer), gate.received(peer), gate.passed(peer), grants.offer(share, nowMillis));
+        Packet packet = new Packet(++lastSent, wantedBytes(), outbox.acknowledged(), asks, report, chunks);
+        boolean isAwaited = asks || !chunks.isEmpty();
+        silentSinceMillis = isAwaited ? Math.min(silentSinceMillis, nowMillis) : silentSinceMillis;
+        owesReport = false;
+        asks = false;
+        unreportedBytes = 0;
+        return new Output.ForKernel(peer, packet.encode(), isAwaited);
     }
 
-    private void setInFlight(long bytes) {
-        flight.add(isCountedAsDoubtful, -inFlightBytes);
-        inFlightBytes = bytes;
-        isCountedAsDoubtful = timeouts > 0;
-        flight.add(isCountedAsDoubtful, bytes);
+    private long wantedBytes() {
+        return flight.cost() + outbox.unsent.cost();
     }
 }

@@ -20,9 +20,9 @@ public final class LinkFacts {
                 yield List.of(new Fact.Outgoing(
                         peer, marks.sent() - marks.acknowledged(), marks.backlogBytes(), links.stalledMillis(peer)));
             }
-            case ARRIVALS -> List.of(new Fact.Incoming(peer, Gate.Arrivals.read(in).received));
+            case ARRIVALS -> List.of(new Fact.Incoming(peer, links.received(peer)));
             case OUTBOXES ->
-                Bundle.read(in).open(self, peer).stream()
+                links.open(peer, Bundle.read(in)).stream()
                         .map(envelope ->
                                 Frames.at(space, peer, Position.sequence(envelope.position()), envelope.frame()))
                         .toList();

@@ -6,6 +6,10 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.flow.Grants;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -14,7 +18,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -22,57 +26,55 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This kernel's links: durable, numbered and first-in first-out. Frames to itself need no packet, but they get
- * positions and go through the gate like any other.
+ * This kernel's links: each frame gets a position, is kept until it is acknowledged, and arrives once. Frames to itself need
+ * no packet, but they get positions and go through the gate like any other.
  */
 public final class Links {
-    /** How long to wait before asking again whether a link is crowded. */
-    public static final int CROWDED_MILLIS = 4;
-
-    /** The most that a link sends before it waits for an acknowledgment. */
-    static final int WINDOW_BYTES = 12 << 20;
-
-    /** Past this much unacknowledged, large senders wait. More would queue in sockets, ahead of others' frames. */
-    private static final int CROWDED_BYTES = 4 << 20;
-
-    /** Past this much, many senders must have come at once, and smaller ones wait too. */
-    private static final int JAMMED_BYTES = CROWDED_BYTES + (1 << 20);
-
     private final int self;
     private final Store store;
     private final Settings settings;
     private final Gate gate;
-    private final Flight flight;
+    private final Agenda agenda;
+    private final Grants grants;
+    private final Flight.Total flying = new Flight.Total();
+    private final ChunkRows leavingChunks;
+    private final ChunkRows arrivedChunks;
     private final Table<Outbox.Marks> marks;
     private final Table<Bundle> bundles;
     private final Map<Integer, Link> links = new HashMap<>();
     private final List<Link> touched = new ArrayList<>();
-    private final Set<Link> jammed = new HashSet<>();
+    private final Set<Link> backlogged = new LinkedHashSet<>();
     private final NavigableSet<Link> waiting = new TreeSet<>(
             Comparator.<Link>comparingLong(link -> link.scheduledMillis).thenComparingInt(link -> link.peer));
     private final Deque<Envelope> local = new ArrayDeque<>();
     private final Encoder encoder = new Encoder(1024);
     private long touchedDueMillis = Long.MAX_VALUE;
     private long nowMillis;
-    private long burstBytes;
-    private int burstReceiver;
 
-    public Links(Store store, Settings settings, Gate gate) {
+    /** @param waitingWork how many turns and other tasks could run now */
+    public Links(Store store, Settings settings, Gate gate, Agenda agenda, LongSupplier waitingWork) {
         this.self = store.kernel();
         this.store = store;
         this.settings = settings;
         this.gate = gate;
-        flight = new Flight(settings.caps().leavingBytes());
+        this.agenda = agenda;
+        grants = new Grants(settings.caps().leavingBytes(), waitingWork);
+        leavingChunks = new ChunkRows(store, Space.LEAVING_CHUNKS);
+        arrivedChunks = new ChunkRows(store, Space.ARRIVED_CHUNKS);
         marks = store.table(Space.LINKS, Outbox.Marks::write, Outbox.Marks::read);
         bundles = store.table(Space.OUTBOXES, Bundle::write, Bundle::read);
     }
 
     /** Picks up where the last leader stopped. */
     public void resume() {
-        marks.allKeys().forEach(key -> routeChanged((int) key.major()));
+        List<Key> peers = marks.allKeys();
+        // The allowance depends on how many there are.
+        peers.forEach(key -> link((int) key.major()));
+        peers.forEach(key -> routeChanged((int) key.major()));
     }
 
     public void setTime(long steadyMillis) {
@@ -86,7 +88,7 @@ public final class Links {
      */
     public Envelope post(int receiver, long[] after, boolean isUrgent) {
         if (receiver == self) {
-            Envelope envelope = new Envelope(self, Position.of(self, sent(self) + 1), after);
+            Envelope envelope = new Envelope(self, Position.of(self, sent(self) + 1), after, agenda.flow());
             local.add(envelope);
             return envelope;
         }
@@ -94,22 +96,7 @@ public final class Links {
         Link link = link(receiver);
         link.transmitBy(nowMillis, isUrgent);
         touch(link);
-        return link.outbox.post(self, after);
-    }
-
-    /** Counts a call or an answer toward {@link #takeBurst}. */
-    public void noteSent(int receiver, long bytes) {
-        if (receiver != self) {
-            burstBytes += bytes;
-            burstReceiver = receiver;
-        }
-    }
-
-    /** Where the last frame went, if more than {@code leastBytes} were sent since this was last asked. Otherwise -1. */
-    public int takeBurst(long leastBytes) {
-        int receiver = burstBytes > leastBytes ? burstReceiver : -1;
-        burstBytes = 0;
-        return receiver;
+        return link.outbox.post(self, after, agenda.flow());
     }
 
     /** Sends the lazy frames to a kernel without delay, as something has come to wait for one. */
@@ -145,42 +132,35 @@ public final class Links {
         return Position.sender(position) == self && Position.sequence(position) <= passed(home);
     }
 
-    /** Takes a packet, and gives {@code arrivals} each frame that is next on its link. */
+    /** Takes a packet, and gives {@code arrivals} each frame that has not come before. */
     public void receive(int peer, byte[] bytes, Consumer<Envelope> arrivals) {
         if (peer == self || peer < 0 || peer >= Names.MAX_KERNELS) {
             throw new MalformedException("kernel " + self + " has no link from kernel " + peer);
         }
         Packet packet = Packet.decode(bytes);
-        List<Envelope> fresh = new ArrayList<>();
-        boolean hasGap = false;
-        for (Bundle bundle : packet.bundles()) {
-            long expected = gate.received(peer) + fresh.size() + 1;
-            if (isNew(bundle, expected)) {
-                fresh.addAll(bundle.open(peer, self));
-            }
-            hasGap |= bundle.firstSequence() > expected;
+        List<List<Envelope>> opened = new ArrayList<>();
+        for (Chunk chunk : packet.chunks()) {
+            boolean endsBundle = chunk.isLast() && isNew(peer, chunk) && hasChunksBefore(peer, chunk);
+            opened.add(endsBundle ? chunk.open(arrivedChunks.join(peer, chunk), peer, self) : List.of());
         }
         Link link = link(peer);
-        if (packet.received() > link.outbox.sealed() || packet.acknowledged() > gate.received(peer)) {
-            throw new LostHistoryException("kernel " + peer + " has had " + packet.received() + " frames from kernel "
+        if (packet.report().highest() > link.outbox.sealed() || packet.acknowledged() > gate.received(peer)) {
+            throw new LostHistoryException("kernel " + peer + " has had "
+                    + packet.report().highest() + " frames from kernel "
                     + self + " and has been told that " + packet.acknowledged() + " of its own arrived, but kernel "
-                    + self
-                    + " remembers " + link.outbox.sealed() + " and " + gate.received(peer));
+                    + self + " remembers " + link.outbox.sealed() + " and " + gate.received(peer));
         }
         link.heard(packet, nowMillis);
-        if (hasGap) {
-            link.reportGap(nowMillis);
-        } else if (!packet.bundles().isEmpty()) {
-            link.oweReply(nowMillis, bytes.length, false);
-        }
         touch(link);
-        fresh.forEach(arrivals);
+        for (int i = 0; i < opened.size(); i++) {
+            take(peer, packet.chunks().get(i), opened.get(i), arrivals);
+        }
     }
 
     /** Lets a peer hear, in good time, that a frame of its own has left the gate. */
     public void reportPassed(int peer) {
         if (peer != self) {
-            link(peer).oweReply(nowMillis, 0, false);
+            link(peer).oweReport(nowMillis, false);
             touch(link(peer));
         }
     }
@@ -194,11 +174,17 @@ public final class Links {
 
     /** When a seal next has something to put out, by the steady clock, or Long.MAX_VALUE. */
     public long dueMillis() {
-        return Math.min(touchedDueMillis, waiting.isEmpty() ? Long.MAX_VALUE : waiting.first().scheduledMillis);
+        long linkMillis =
+                Math.min(touchedDueMillis, waiting.isEmpty() ? Long.MAX_VALUE : waiting.first().scheduledMillis);
+        return Math.min(linkMillis, grants.dueMillis(nowMillis));
     }
 
     /** Stores the new frames, and puts out the packets that are due. */
     public void seal(List<Output> outputs) {
+        grants.grant(nowMillis, peer -> {
+            link(peer).oweReport(nowMillis, true);
+            touch(link(peer));
+        });
         while (!waiting.isEmpty() && waiting.first().scheduledMillis <= nowMillis) {
             touch(waiting.first());
         }
@@ -207,9 +193,9 @@ public final class Links {
             if (!link.outbox.marks().equals(storedMarks(link.peer))) {
                 marks.put(link.peer, 0, link.outbox.marks());
             }
-            link.transmit(nowMillis, gate, outputs);
-            if (link.isMovingWith(JAMMED_BYTES)) {
-                jammed.add(link);
+            link.transmit(nowMillis, outputs);
+            if (link.isBacklogged(nowMillis)) {
+                backlogged.add(link);
             }
             link.isTouched = false;
             link.scheduledMillis = link.dueMillis();
@@ -221,23 +207,31 @@ public final class Links {
         touchedDueMillis = Long.MAX_VALUE;
     }
 
-    /** Whether large senders should hold back, so that others' frames to a kernel do not have to queue behind theirs. */
-    public boolean isCrowded(int receiver) {
-        return receiver != self && link(receiver).isMovingWith(CROWDED_BYTES);
+    /** Whether more from a flow to a kernel would only join a long queue of its own. */
+    public boolean isBehind(long flow, int receiver) {
+        return !backlogged.isEmpty() && receiver != self && isBehind(flow, link(receiver));
     }
 
-    public boolean isJammed(int receiver) {
-        return receiver != self && link(receiver).isMovingWith(JAMMED_BYTES);
-    }
-
-    public boolean isAnyJammed() {
-        jammed.removeIf(link -> !link.isMovingWith(JAMMED_BYTES));
-        return !jammed.isEmpty();
+    /** Whether that is so for any kernel. */
+    public boolean isBehind(long flow) {
+        if (backlogged.isEmpty()) {
+            return false;
+        }
+        backlogged.removeIf(link -> !link.isBacklogged(nowMillis));
+        return backlogged.stream().anyMatch(link -> isBehind(flow, link));
     }
 
     /** The size of the sealed frames that a kernel has not acknowledged. */
     public long backlogBytes(int receiver) {
         return receiver == self ? 0 : link(receiver).outbox.backlogBytes();
+    }
+
+    long received(int sender) {
+        return gate.received(sender);
+    }
+
+    List<Envelope> open(int receiver, Bundle bundle) {
+        return link(receiver).outbox.open(self, bundle);
     }
 
     long stalledMillis(int peer) {
@@ -251,15 +245,39 @@ public final class Links {
                 .sum();
     }
 
-    /** Duplicates are dropped by their sequence number, and no frame is ever skipped. */
-    private static boolean isNew(Bundle bundle, long expected) {
-        return bundle.firstSequence() == expected;
+    private boolean isBehind(long flow, Link link) {
+        return link.isBacklogged(nowMillis) && link.outbox.unsent.costOf(flow) > Costs.LINK_QUANTUM_BYTES;
+    }
+
+    private void take(int peer, Chunk chunk, List<Envelope> frames, Consumer<Envelope> arrivals) {
+        if (!isNew(peer, chunk)) {
+            return;
+        }
+        if (!frames.isEmpty()) {
+            arrivedChunks.remove(peer, chunk.firstSequence(), chunk.index());
+            frames.forEach(arrivals);
+        } else if (!chunk.isLast()
+                && hasChunksBefore(peer, chunk)
+                && !arrivedChunks.has(peer, chunk.firstSequence(), chunk.index())) {
+            arrivedChunks.add(peer, chunk.firstSequence(), chunk.index(), chunk.bytes());
+        }
+    }
+
+    /** Duplicates are dropped by their positions. */
+    private boolean isNew(int peer, Chunk chunk) {
+        return gate.lacks(peer, chunk.firstSequence(), chunk.lastSequence());
+    }
+
+    /** A bundle's chunks are kept only in order. One that follows a lost one will be sent again with it. */
+    private boolean hasChunksBefore(int peer, Chunk chunk) {
+        return chunk.index() == 0 || arrivedChunks.has(peer, chunk.firstSequence(), chunk.index() - 1);
     }
 
     private Link link(int peer) {
         Link link = links.get(peer);
         if (link == null) {
-            link = new Link(peer, new Outbox(peer, bundles, storedMarks(peer)), settings, flight);
+            Outbox outbox = new Outbox(peer, bundles, leavingChunks, storedMarks(peer));
+            link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
             links.put(peer, link);
         }
         return link;

@@ -2,14 +2,16 @@ package dev.vatline.kernel.link;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.store.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
 /** The durable side of a link to one peer: the frames that it has not acknowledged, and how far it has got. */
 final class Outbox {
-    private static final int BUNDLE_BYTES = 64 << 10;
+    private static final int BUNDLE_BYTES = Chunk.BYTES / 2;
 
     /** What is stored of a link beside its bundles. */
     record Marks(long sent, long acknowledged, long passed, long backlogBytes) {
@@ -24,21 +26,27 @@ final class Outbox {
         }
     }
 
+    /** Which of the bundles have yet to be sent. */
+    final SendQueue unsent = new SendQueue();
+
     private final int peer;
     private final Table<Bundle> bundles;
+    private final ChunkRows chunks;
     private final List<Envelope> unsealed = new ArrayList<>();
     private long sent;
     private long acknowledged;
     private long passed;
     private long backlogBytes;
 
-    Outbox(int peer, Table<Bundle> bundles, Marks marks) {
+    Outbox(int peer, Table<Bundle> bundles, ChunkRows chunks, Marks marks) {
         this.peer = peer;
         this.bundles = bundles;
+        this.chunks = chunks;
         sent = marks.sent;
         acknowledged = marks.acknowledged;
         passed = marks.passed;
         backlogBytes = marks.backlogBytes;
+        rewind();
     }
 
     Marks marks() {
@@ -65,44 +73,81 @@ final class Outbox {
         return backlogBytes;
     }
 
-    Envelope post(int sender, long[] after) {
-        Envelope envelope = new Envelope(peer, Position.of(sender, ++sent), after);
+    Envelope post(int sender, long[] after, long flow) {
+        Envelope envelope = new Envelope(peer, Position.of(sender, ++sent), after, flow);
         unsealed.add(envelope);
         return envelope;
     }
 
-    /** Stores the frames that were posted since the last seal. */
+    /** Stores the frames that were posted since the last seal. A bundle holds frames of only one queue. */
     void seal(Encoder out) {
+        unsent.expect(unsealed);
         long first = sealed() + 1;
         int frames = 0;
+        long queue = SendQueue.SHARED;
         for (Envelope envelope : unsealed) {
-            envelope.write(out);
-            frames++;
-            if (out.size() >= BUNDLE_BYTES || first + frames > sent) {
-                backlogBytes += out.size();
-                bundles.add(peer, first, new Bundle(first, frames, out.finish()));
+            long next = unsent.queueOf(envelope.flow());
+            if (frames > 0 && (next != queue || out.size() >= BUNDLE_BYTES)) {
+                store(queue, first, frames, out.finish());
                 first += frames;
                 frames = 0;
             }
+            queue = next;
+            envelope.write(out);
+            frames++;
+        }
+        if (frames > 0) {
+            store(queue, first, frames, out.finish());
         }
         unsealed.clear();
     }
 
-    /** The bundle that starts after a sequence number, which must end another. */
-    Bundle bundleAfter(long sequence) {
-        return Objects.requireNonNull(bundles.peek(peer, sequence + 1));
+    /** See {@link SendQueue#take}. */
+    Chunk takeChunk(long queue, boolean isInTurn) {
+        return unsent.take(queue, isInTurn, (firstSequence, index) -> chunk(bundle(firstSequence), index));
     }
 
-    /** Forgets the bundles that the peer has committed, and returns their size. */
-    long acknowledge(long received, long passedThere) {
-        long freedBytes = 0;
-        while (acknowledged < received && bundleAfter(acknowledged).lastSequence() <= received) {
+    /** Queues all that is unacknowledged again. */
+    void rewind() {
+        unsent.restart(acknowledged + 1, sealed(), backlogBytes + (sealed() - acknowledged) * Costs.FRAME_BYTES);
+    }
+
+    /** Forgets the bundles that the peer has committed. */
+    void acknowledge(long received, long passedThere) {
+        while (acknowledged < received && bundle(acknowledged + 1).lastSequence() <= received) {
             Bundle bundle = Objects.requireNonNull(bundles.remove(peer, acknowledged + 1));
+            chunks.remove(peer, bundle.firstSequence(), bundle.chunks() > 1 ? bundle.chunks() : 0);
+            unsent.skip(bundle);
             acknowledged = bundle.lastSequence();
-            freedBytes += bundle.bytes().length;
+            backlogBytes -= bundle.sizeBytes();
         }
-        backlogBytes -= freedBytes;
         passed = Math.max(passed, Math.min(passedThere, acknowledged));
-        return freedBytes;
+    }
+
+    /** Reads a stored bundle's frames. */
+    List<Envelope> open(int sender, Bundle bundle) {
+        Chunk last = chunk(bundle, bundle.chunks() - 1);
+        return last.open(chunks.join(peer, last), sender, peer);
+    }
+
+    private Bundle bundle(long firstSequence) {
+        return Objects.requireNonNull(bundles.peek(peer, firstSequence));
+    }
+
+    private Chunk chunk(Bundle bundle, int index) {
+        byte[] bytes = bundle.chunks() == 1 ? bundle.inline() : chunks.get(peer, bundle.firstSequence(), index);
+        return new Chunk(bundle.firstSequence(), bundle.frames(), index, bundle.chunks(), bytes);
+    }
+
+    private void store(long queue, long first, int frames, byte[] bytes) {
+        boolean isLarge = bytes.length > Chunk.BYTES;
+        for (int from = 0; isLarge && from < bytes.length; from += Chunk.BYTES) {
+            byte[] part = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + Chunk.BYTES));
+            chunks.add(peer, first, from / Chunk.BYTES, part);
+        }
+        Bundle bundle = new Bundle(first, frames, isLarge ? new byte[0] : bytes, bytes.length);
+        bundles.add(peer, first, bundle);
+        backlogBytes += bytes.length;
+        unsent.add(queue, bundle);
     }
 }

@@ -6,27 +6,51 @@ import dev.vatline.base.MalformedException;
 import java.util.List;
 
 /**
- * What travels between two kernels: frames one way, and acknowledgments for the other.
+ * What travels between two kernels: chunks one way, and a report on the other.
  *
- * @param received the sender has committed every frame up to this one
- * @param passed every frame up to this one has passed its gate
+ * @param number counts this leader's packets on the link, from one
+ * @param wantedBytes what the sender has on its way or waiting
  * @param acknowledged how far the receiver has told the sender that it had got
- * @param asks whether the sender wants to hear the receiver's {@code received} and {@code passed} at once
- * @param sawGap whether the sender has dropped frames because one before them was missing
+ * @param asks whether the sender wants the receiver's report at once
  */
-record Packet(long received, long passed, long acknowledged, boolean asks, boolean sawGap, List<Bundle> bundles) {
-    private static final int VERSION = 1;
+record Packet(long number, long wantedBytes, long acknowledged, boolean asks, Report report, List<Chunk> chunks) {
+    private static final int VERSION = 2;
+
+    /**
+     * What a kernel has committed of the link into it.
+     *
+     * @param heard the number of the last packet that it took
+     * @param highest it has no frame after this one
+     * @param received it has every frame up to this one
+     * @param passed every frame up to this one has passed its gate
+     * @param windowBytes what may be sent after the packet that it heard
+     */
+    record Report(long heard, long highest, long received, long passed, long windowBytes) {
+        void write(Encoder out) {
+            out.number(heard).number(highest).number(highest - received).number(received - passed);
+            out.number(windowBytes);
+        }
+
+        static Report read(Decoder in) {
+            long heard = in.amount();
+            long highest = in.amount();
+            long received = highest - in.amount();
+            return new Report(heard, highest, received, received - in.amount(), in.amount());
+        }
+    }
 
     byte[] encode() {
-        return new Encoder()
-                .tag(VERSION)
-                .number(received)
-                .number(received - passed)
+        int sizeBytes = 64;
+        for (Chunk chunk : chunks) {
+            sizeBytes += chunk.bytes().length + 24;
+        }
+        Encoder out = new Encoder(sizeBytes);
+        report.write(out.tag(VERSION)
+                .number(number)
+                .number(wantedBytes)
                 .number(acknowledged)
-                .flag(asks)
-                .flag(sawGap)
-                .list(bundles, Bundle::write)
-                .finish();
+                .flag(asks));
+        return out.list(chunks, Chunk::write).finish();
     }
 
     static Packet decode(byte[] bytes) {
@@ -35,9 +59,7 @@ record Packet(long received, long passed, long acknowledged, boolean asks, boole
             if (version != VERSION) {
                 throw new MalformedException("a packet has format " + version + ", and this release reads " + VERSION);
             }
-            long received = in.amount();
-            return new Packet(
-                    received, received - in.amount(), in.amount(), in.flag(), in.flag(), in.list(Bundle::read));
+            return new Packet(in.amount(), in.amount(), in.amount(), in.flag(), Report.read(in), in.list(Chunk::read));
         });
     }
 }

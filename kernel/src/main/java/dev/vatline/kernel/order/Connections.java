@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Via;
@@ -27,46 +28,21 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts each connection's bytes from the send until they are delivered, and from that count slows or cuts its source.
+ * Counts each connection's bytes from the send until they are delivered, and slows a source that is past its
+ * {@link Window}, or cuts one that is past the hard cap.
  * Nothing here waits for credit that only another vat can give, so no ring of floods can deadlock.
  *
  * <p>Hearing of every delivery would cost a packet for each call. So small calls are sampled: one is charged a whole
  * quantum, with a chance in proportion to its size. A quiet connection has no row and causes almost no frames.
  */
 public final class Connections {
-    /** The count's standard error at the soft limit is one part in the square root of this. */
-    private static final int QUANTA_IN_SOFT_LIMIT = 4096;
-
-    /** What a call costs to hold, beside its messages. */
-    static final int CALL_BYTES = 128;
-
-    /** From the soft limit to twice that, the pace halves this many times, down to the slowest. */
-    private static final int HALVINGS = 12;
-
-    /** A connection with less than this under way is not what crowds a link. */
-    private static final int FAIR_SHARE_BYTES = 512 << 10;
-
-    /** The same, once many connections together have jammed the link. */
-    public static final int SMALL_SHARE_BYTES = 48 << 10;
-
-    private static final int REVIEW_MILLIS = 250;
     private static final int STEP_WAITERS = 64;
-
-    /** A window must lapse, since it also counts calls that are held and may never be delivered. */
-    private static final int WINDOW_MILLIS = 1_000;
-
-    /** A window widens by one part in this many of what is delivered. */
-    private static final int WINDOW_GROWTH = 8;
 
     static final class Connection {
         long undeliveredBytes;
         boolean isCut;
 
-        /** Its calls lately queued for a vat that was behind, so until this time it has a window. */
-        long behindUntilMillis;
-
-        /** Just under what it had under way at the last such news, and a little more for each credit since. */
-        long windowBytes;
+        Window window = new Window();
 
         /** When it is next looked at, or zero. */
         long reviewMillis;
@@ -77,16 +53,9 @@ public final class Connections {
         /** Continuations that run when it is cut. */
         Roster<Long> fearingCut = new Roster<>();
 
-        boolean isOverWindow(long nowMillis) {
-            return behindUntilMillis > nowMillis && undeliveredBytes > windowBytes;
-        }
-
         void write(Encoder out) {
-            out.number(undeliveredBytes)
-                    .flag(isCut)
-                    .number(behindUntilMillis)
-                    .number(windowBytes)
-                    .number(reviewMillis);
+            window.write(out.number(undeliveredBytes).flag(isCut));
+            out.number(reviewMillis);
             wantingRoom.write(out, (name, to) -> to.name(name));
             fearingCut.write(out, (name, to) -> to.name(name));
         }
@@ -95,8 +64,7 @@ public final class Connections {
             Connection connection = new Connection();
             connection.undeliveredBytes = in.number();
             connection.isCut = in.flag();
-            connection.behindUntilMillis = in.number();
-            connection.windowBytes = in.number();
+            connection.window = Window.read(in);
             connection.reviewMillis = in.number();
             connection.wantingRoom = Roster.read(in, Decoder::name);
             connection.fearingCut = Roster.read(in, Decoder::name);
@@ -150,15 +118,11 @@ public final class Connections {
     @Nullable
     Charge charge(Actor actor, int kernel, long messageBytes) {
         int connection = actor.connection(kernel);
-        long bytes = CALL_BYTES + messageBytes;
-        Connection row = connections.peek(actor.vat(), connection);
-        if ((row != null && row.undeliveredBytes > caps.softBytes()) || isAhead(actor.vat(), row, kernel)) {
-            actor.debt().kernel = kernel;
-            actor.debt().connection = connection;
-            actor.debt().bytes += bytes;
-            actor.debt().paidUntilMillis = store.timeMillis();
+        long bytes = Window.CALL_BYTES + messageBytes;
+        if (roomBytes(actor.vat(), connection, kernel) < 0) {
+            actor.debt().add(connection, kernel, bytes, store.timeMillis());
         }
-        long quantum = quantumBytes();
+        long quantum = Window.sampleBytes(caps.softBytes());
         if (bytes < quantum
                 && new SplittableRandom(Position.of(kernel, links.sent(kernel))).nextLong(quantum) >= bytes) {
             return null;
@@ -173,10 +137,9 @@ public final class Connections {
         if (row != null) {
             row.undeliveredBytes -= charge.bytes();
             if (isBehind) {
-                row.behindUntilMillis = store.timeMillis() + WINDOW_MILLIS;
-                row.windowBytes = Math.max(quantumBytes(), row.undeliveredBytes - 1);
+                row.window.narrow(row.undeliveredBytes, caps.softBytes(), store.timeMillis());
             } else {
-                row.windowBytes += charge.bytes() / WINDOW_GROWTH;
+                row.window.widen(charge.bytes());
             }
             review(charge.vat(), charge.connection(), row);
         }
@@ -184,29 +147,22 @@ public final class Connections {
 
     /** Pays a debt off for the time that has passed, and returns how long to wait before trying again, or zero. */
     public long payOff(long vat, Debt debt) {
-        long undeliveredBytes = undeliveredBytes(vat, debt.connection);
-        boolean isAhead = isAhead(vat, debt);
-        double crowding = isAhead ? 2 : (double) undeliveredBytes / (double) caps.softBytes();
-        double bytesPerMilli =
-                (double) caps.slowestBytesPerSecond() / 1000 * StrictMath.pow(2, HALVINGS * Math.max(0, 2 - crowding));
-        long paid = crowding <= 1
-                ? debt.bytes
-                : (long) (bytesPerMilli * (double) (store.timeMillis() - debt.paidUntilMillis));
-        if (paid > 0) {
-            debt.bytes = Math.max(0, debt.bytes - paid);
-            debt.paidUntilMillis = store.timeMillis();
+        if (debt.isPaid() || roomBytes(vat, debt.connection(), debt.kernel()) >= 0) {
+            debt.forgive();
+            return 0;
         }
-        return Math.min(isAhead ? Links.CROWDED_MILLIS : REVIEW_MILLIS, (long) ((double) debt.bytes / bytesPerMilli));
+        Connection row = connections.peek(vat, debt.connection());
+        boolean isHeld =
+                row != null && row.undeliveredBytes > caps.softBytes() && !row.window.isNarrow(store.timeMillis());
+        long restMillis = debt.pay(caps.slowestBytesPerSecond(), store.timeMillis());
+        return Math.min(restMillis, isHeld ? Window.HELD_POLL_MILLIS : Window.MOVING_POLL_MILLIS);
     }
 
-    /** Whether a debt's connection is ahead of something that will catch up by itself. */
-    public boolean isAhead(long vat, Debt debt) {
-        return isAhead(vat, connections.peek(vat, debt.connection), debt.kernel);
-    }
-
-    /** Whether a debt's connection is one of those that crowd a link just now. */
-    public boolean crowdsLink(long vat, Debt debt) {
-        return crowdsLink(undeliveredBytes(vat, debt.connection), debt.kernel);
+    /** What a client that owes nothing may have unsaved. */
+    public long allowanceOf(long session) {
+        long leastBytes = Math.ceilDiv(caps.slowestBytesPerSecond() * Window.CLIENT_PACE_MILLIS, 1000);
+        return Math.max(
+                leastBytes, Math.min(roomBytes(session, Charge.SESSION, Charge.SESSION), Window.MOST_CLIENT_BYTES));
     }
 
     /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */
@@ -256,29 +212,16 @@ public final class Connections {
                 .toList();
     }
 
-    /** Whether a connection has so much under way that a crowded link slows the objects that send on it. */
-    public boolean isLarge(long vat, int connection) {
-        return undeliveredBytes(vat, connection) > FAIR_SHARE_BYTES;
-    }
-
-    /** It can be ahead of its own reading of answers, of the vats that it calls, or of its link. */
-    private boolean isAhead(long vat, @Nullable Connection row, int kernel) {
-        return mailboxes.isBehindWithAnswers(vat)
-                || (row != null && (row.isOverWindow(store.timeMillis()) || crowdsLink(row.undeliveredBytes, kernel)));
-    }
-
-    private boolean crowdsLink(long undeliveredBytes, int kernel) {
-        return undeliveredBytes > SMALL_SHARE_BYTES
-                && (undeliveredBytes > FAIR_SHARE_BYTES ? links.isCrowded(kernel) : links.isJammed(kernel));
-    }
-
-    private long quantumBytes() {
-        return Math.max(1, caps.softBytes() / QUANTA_IN_SOFT_LIMIT);
-    }
-
-    private long undeliveredBytes(long vat, int connection) {
+    /** What is left of a connection's window. There is none while its source is ahead of its link, or of its own reading. */
+    private long roomBytes(long vat, int connection, int kernel) {
+        if (mailboxes.isBehindWithAnswers(vat)
+                || (connection == Charge.SESSION ? links.isBehind(vat) : links.isBehind(vat, kernel))) {
+            return -1;
+        }
         Connection row = connections.peek(vat, connection);
-        return row == null ? 0 : row.undeliveredBytes;
+        return row == null
+                ? caps.softBytes()
+                : row.window.bytes(caps.softBytes(), store.timeMillis()) - row.undeliveredBytes;
     }
 
     /** Tells whoever waits for a connection's present state, and removes its row if that has nothing left to say. */
@@ -299,9 +242,9 @@ public final class Connections {
         boolean waits = row.isCut || !row.wantingRoom.isEmpty();
         // A credit comes when the count falls, but nothing comes when the link clears.
         boolean needsAlarm = waits && (hasRoom || hasMoreToTell || !isLinkClear);
-        boolean keepsWindow = row.undeliveredBytes <= 0 && row.behindUntilMillis > store.timeMillis();
+        boolean keepsWindow = row.undeliveredBytes <= 0 && row.window.isNarrow(store.timeMillis());
         if ((needsAlarm || keepsWindow) && row.reviewMillis == 0) {
-            row.reviewMillis = store.timeMillis() + (needsAlarm && isLinkClear ? 1 : REVIEW_MILLIS);
+            row.reviewMillis = store.timeMillis() + (needsAlarm && isLinkClear ? 1 : Window.HELD_POLL_MILLIS);
             alarms.set(
                     row.reviewMillis,
                     new Alarms.Alarm(Alarms.Kind.CONNECTION, vat, store.fresh(Names.Kind.RECORD), connection));

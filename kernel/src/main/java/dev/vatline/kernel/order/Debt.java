@@ -2,43 +2,61 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.kernel.flow.Window;
 
-/** Bytes that a source has sent on a crowded connection, and must now wait for. {@link Connections} pays them off. */
+/**
+ * Bytes that a source has sent past its {@link Window}. It sends no more until it has waited them out at the slowest pace, or
+ * is back within its window.
+ */
 public final class Debt {
-    int connection;
+    private int connection;
+    private int kernel;
+    private long bytes;
+    private long paidUntilMillis;
 
-    /** Where the last of them went. */
-    int kernel;
+    public int connection() {
+        return connection;
+    }
 
-    long bytes;
-    long paidUntilMillis;
+    /** Where the last of the bytes went. */
+    public int kernel() {
+        return kernel;
+    }
+
+    public long bytes() {
+        return bytes;
+    }
 
     public boolean isPaid() {
         return bytes <= 0;
     }
 
+    public void add(int onConnection, int toKernel, long sentBytes, long nowMillis) {
+        paidUntilMillis = isPaid() ? nowMillis : paidUntilMillis;
+        connection = onConnection;
+        kernel = toKernel;
+        bytes += sentBytes;
+    }
+
     /** Adds what a later turn owes. */
     public void add(Debt later) {
         if (!later.isPaid()) {
-            paidUntilMillis = isPaid() ? later.paidUntilMillis : paidUntilMillis;
-            connection = later.connection;
-            kernel = later.kernel;
-            bytes += later.bytes;
+            add(later.connection, later.kernel, later.bytes, later.paidUntilMillis);
         }
     }
 
-    /** Makes this a token debt, which is paid at the same pace as an earlier one. */
-    public void keepPlaceBehind(Debt earlier) {
-        connection = earlier.connection;
-        kernel = earlier.kernel;
-        bytes = Connections.CALL_BYTES;
-        paidUntilMillis = earlier.paidUntilMillis;
+    public void forgive() {
+        bytes = 0;
     }
 
-    /** Starts to pay where an earlier debt ended, and takes over what was left of it. */
-    public void follow(Debt earlier) {
-        bytes += earlier.bytes;
-        paidUntilMillis = Math.max(paidUntilMillis, earlier.paidUntilMillis);
+    /** Pays for the time that has passed, and returns how many milliseconds the rest will take. */
+    public long pay(long bytesPerSecond, long nowMillis) {
+        long paid = (long) ((double) bytesPerSecond * (double) (nowMillis - paidUntilMillis) / 1000);
+        if (paid > 0) {
+            bytes = Math.max(0, bytes - paid);
+            paidUntilMillis = nowMillis;
+        }
+        return bytes * 1000 / bytesPerSecond;
     }
 
     public void write(Encoder out) {

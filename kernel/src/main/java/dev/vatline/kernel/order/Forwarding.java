@@ -2,14 +2,17 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
-import dev.vatline.kernel.store.Stint;
+import dev.vatline.kernel.store.Slice;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
@@ -18,9 +21,9 @@ import java.util.Objects;
 
 /** What a place does with the calls, watches and closes that reach it. */
 public final class Forwarding {
-    private static final int STEP_FRAMES = 16;
 
     private final Store store;
+    private final Agenda agenda;
     private final Alarms alarms;
     private final Links links;
     private final Handles handles;
@@ -32,6 +35,7 @@ public final class Forwarding {
 
     public Forwarding(
             Store store,
+            Agenda agenda,
             Alarms alarms,
             Links links,
             Handles handles,
@@ -41,6 +45,7 @@ public final class Forwarding {
             Replies replies,
             Relay relay) {
         this.store = store;
+        this.agenda = agenda;
         this.alarms = alarms;
         this.links = links;
         this.handles = handles;
@@ -52,7 +57,7 @@ public final class Forwarding {
     }
 
     /** Does one step of an agenda's task. Watchers go last, so that their answers follow every call that was held. */
-    public void drain(long promise) {
+    public void drain(long promise, Slice slice) {
         Place place = places.edit(promise);
         if (place == null) {
             return;
@@ -61,28 +66,26 @@ public final class Forwarding {
             places.endHalt(promise, place);
             return;
         }
-        // A long queue waits here, and not in the outbox, where other vats' frames would be behind it.
-        if (place.held.length() > STEP_FRAMES && place.forwarder != null && links.isCrowded(place.forwarder.home)) {
+        // A long queue is already saved here, and would only be saved again in the outbox.
+        if (place.held.length() > Costs.SLICE_STEPS
+                && place.forwarder != null
+                && links.isBehind(agenda.flow(), place.forwarder.home)) {
             alarms.set(
-                    store.timeMillis() + Links.CROWDED_MILLIS,
-                    new Alarms.Alarm(Alarms.Kind.PLACE, Names.NONE, promise, 0));
+                    store.timeMillis() + Window.MOVING_POLL_MILLIS,
+                    new Alarms.Alarm(Alarms.Kind.PLACE, agenda.flow(), promise, 0));
             return;
         }
-        Stint stint = new Stint(store);
-        for (int i = 0; i < STEP_FRAMES && !stint.isHeavy(); i++) {
+        for (int steps = 0;
+                !(place.held.isEmpty() && place.watchers.isEmpty()) && (steps == 0 || !slice.isOver(steps));
+                steps++) {
             if (!place.held.isEmpty()) {
                 forward(promise, place, places.takeHeld(promise, place));
-            } else if (!place.watchers.isEmpty()) {
+            } else {
                 forward(promise, place, Objects.requireNonNull(places.watchers.pop(place.watchers)));
             }
         }
         place.isScheduled = false;
         places.tend(promise, place);
-    }
-
-    public boolean hasLongQueue(long promise) {
-        Place place = places.edit(promise);
-        return place != null && place.held.length() > STEP_FRAMES;
     }
 
     void call(Call call, Place place) {

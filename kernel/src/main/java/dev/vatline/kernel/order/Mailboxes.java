@@ -14,6 +14,9 @@ public interface Mailboxes {
     /** Whether a vat has many answers that it has yet to read, in a kernel that is behind. */
     boolean isBehindWithAnswers(long vat);
 
+    /** About how much mail waits for nothing but the processor. */
+    long runnableMail();
+
     /** What a vat is called, or nothing if it has ended. */
     String nameOf(long vat);
 }

@@ -49,7 +49,7 @@ public final class OrderFacts {
     }
 
     public static Fact.Paced paced(Key key, Debt debt, long calls, long continuations) {
-        return new Fact.Paced(key.major(), key.minor(), debt.connection, debt.bytes, calls, continuations);
+        return new Fact.Paced(key.major(), key.minor(), debt.connection(), debt.bytes(), calls, continuations);
     }
 
     private static Fact.Home home(long promise, Place place) {

@@ -38,7 +38,7 @@ public final class Protocol {
             Consumer<Outcome.Failure> unobserved) {
         Seams seams = new Seams(store, agenda);
         Gate gate = new Gate(store, agenda, seams);
-        links = new Links(store, settings, gate);
+        links = new Links(store, settings, gate, agenda, () -> agenda.size() + mailboxes.runnableMail());
         exports = new Exports(store, mailboxes);
         handles = new Handles(store, links, exports);
         clists = new CLists(store, handles);
@@ -53,7 +53,7 @@ public final class Protocol {
         connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
         Relay relay = new Relay(
                 store, links, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
-        forwarding = new Forwarding(store, alarms, links, handles, transit, packing, places, replies, relay);
+        forwarding = new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay);
         sending = new Sending(store.kernel(), this, relay);
         router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);
     }

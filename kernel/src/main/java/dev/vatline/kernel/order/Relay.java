@@ -67,7 +67,7 @@ public final class Relay {
         }
         store.noteBytes(
                 draft.through.home == store.kernel() ? steps.first().value().sizeBytes() : steps.sizeBytes());
-        links.noteSent(draft.through.home, steps.sizeBytes());
+
         Lineage lineage = reply.place() == Names.NONE
                 ? Lineage.NONE
                 : draft.lineage.call() == Names.NONE ? Lineage.of(reply.place()) : draft.lineage;

@@ -148,7 +148,7 @@ public final class Replies {
             answer = new Answer(failure.asRan(), List.of(), answer.via());
         }
         store.noteBytes(answer.sizeBytes());
-        links.noteSent(watcher.kernel(), answer.sizeBytes());
+
         envelope.fill(new Frame.Resolved(watcher.holder(), watcher.ticket(), answer));
     }
 }

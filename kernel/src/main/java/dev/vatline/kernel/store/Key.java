@@ -9,7 +9,7 @@ public record Key(long major, long minor) implements Comparable<Key> {
         return major != other.major ? Long.compare(major, other.major) : Long.compare(minor, other.minor);
     }
 
-    static byte[] toBytes(Space space, long major, long minor) {
+    public static byte[] toBytes(Space space, long major, long minor) {
         return ByteBuffer.allocate(1 + 2 * Long.BYTES)
                 .put(space.code())
                 .putLong(major)

@@ -12,9 +12,9 @@ import java.util.function.BiConsumer;
 public enum Space {
     /** No more key. The format's version, the next serial number, the time, the last blob's number, and each table's size. See also {@link Restored}. */
     HEADER(0),
-    /** (lane, 0): where a lane of the agenda starts and ends. */
+    /** (flow, 0): where the flow's tasks start and end. */
     AGENDA_SPAN(1),
-    /** (lane, index): a task. */
+    /** (flow, index): a task. */
     AGENDA(2),
     /** (deadline, id): what to do then. */
     ALARMS(3),
@@ -97,7 +97,13 @@ public enum Space {
     /** (object, index): a continuation in a stall. */
     STALLED_STEPS(42),
     /** (vat, promise): how many continuations in stalls awaited it. */
-    STALLED_PROMISES(43);
+    STALLED_PROMISES(43),
+    /** (last position, 0): the first of a stretch of positions that have not arrived, though a later one has. */
+    GAPS(44),
+    /** (peer and first sequence number, index): a part of a large bundle in {@link #OUTBOXES}. */
+    LEAVING_CHUNKS(45),
+    /** (first position, index): a part of a large bundle whose last part has not arrived. */
+    ARRIVED_CHUNKS(46);
 
     /** One more than the highest code. */
     static final int CODES = values().length;

@@ -32,6 +32,7 @@ public final class Store {
     private long openedMillis = Long.MAX_VALUE;
     private long changes;
     private long handledBytes;
+    private long loadedBytes;
 
     /** @param blobBytes an array of this size in a table's row is stored apart from the row */
     public Store(int kernel, Rows rows, int cachedRows, int blobBytes) {
@@ -124,9 +125,14 @@ public final class Store {
         handledBytes += bytes;
     }
 
+    /** Notes a row that was fetched. That fills the batch, but it is no effort: what is cached must not decide what runs next. */
+    void noteLoaded(long bytes) {
+        loadedBytes += bytes;
+    }
+
     /** Whether so much has been read and changed that the kernel should stop and flush. */
     public boolean isBatchFull() {
-        return changes >= FULL_BATCH_CHANGES || handledBytes >= FULL_BATCH_BYTES;
+        return changes >= FULL_BATCH_CHANGES || handledBytes + loadedBytes >= FULL_BATCH_BYTES;
     }
 
     /** Writes every change to the rows. Values that were taken from a table must not be used after this. */
@@ -150,6 +156,7 @@ public final class Store {
         }
         changes = 0;
         handledBytes = 0;
+        loadedBytes = 0;
     }
 
     /** Notes a change that will reach a table before the next flush. */

@@ -224,7 +224,7 @@ public final class Table<V> {
         slot.value = value;
         slot.isStored = true;
         noteStored(slot, bytes.length, store.blobs.takeMentions());
-        store.noteBytes(slot.sizeBytes);
+        store.noteLoaded(slot.sizeBytes);
         cachedSize++;
 
         return slot;

@@ -1,13 +1,15 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.order.Debt;
 import dev.vatline.wire.session.Principal;
 
 /** One client connection, and how much it has been told. It is not stored. */
 final class Attachment {
     final long connection;
     final Principal principal;
-    final Receipts receipts = new Receipts();
+
+    final Debt debt = new Debt();
 
     /** {@link Names#NONE} until it attaches, and again once it is over. */
     long session = Names.NONE;
@@ -26,6 +28,9 @@ final class Attachment {
     long savedNext = -1;
 
     long eventsBeforeSaved;
+
+    /** What it has been told that it may have unsaved, or -1. */
+    long allowedBytes = -1;
 
     Attachment(long connection, Principal principal) {
         this.connection = connection;

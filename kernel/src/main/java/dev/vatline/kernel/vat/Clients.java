@@ -58,9 +58,10 @@ public final class Clients {
         }
     }
 
-    public boolean crowdsLink(long connection) {
+    /** The flow that a connection's requests belong to. */
+    public long flowOf(long connection) {
         Attachment attachment = connections.get(connection);
-        return attachment != null && !attachment.isOver && reports.crowdsLink(attachment);
+        return attachment == null ? Names.NONE : attachment.session;
     }
 
     /** After a restore, no process may go on with a session: it may have seen what these rows have not. */
@@ -114,7 +115,7 @@ public final class Clients {
     private void run(Attachment attachment, Session session, FromClient.Request request) {
         Outcome.Failure cut = requests.cut(session, request);
         if (cut == null) {
-            attachment.receipts.add(request.sequence(), requests.run(session, attachment.principal, request));
+            attachment.debt.add(requests.run(session, attachment.principal, request));
         } else {
             sessions.partings.remember(session, cut.message());
             leave(attachment, Cause.CUT, cut.message(), Long.MAX_VALUE);
@@ -124,7 +125,7 @@ public final class Clients {
     /** Ends an incarnation, after telling it exactly which of its requests were saved. */
     private void leave(Attachment attachment, Cause cause, String reason, long allowedBytes) {
         Session session = sessions.edit(attachment.session);
-        reports.report(attachment, session.savedRequest, allowedBytes, farewells);
+        reports.report(attachment, session.savedRequest, 0, allowedBytes, farewells);
         end(attachment, cause, reason);
         sessions.leave(session);
     }

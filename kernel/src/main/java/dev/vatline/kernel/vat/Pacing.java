@@ -5,9 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
-import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.order.Actor;
-import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.order.Debt;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Alarms;
@@ -21,11 +19,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Slows the objects that send on crowded connections. Such an object's calls and continuations wait in queues of its
+ * Slows the objects that send past their connections' windows. Such an object's calls and continuations wait in queues of its
  * own until its debt is paid, and the rest of its vat goes on.
  */
 final class Pacing {
-    private static final long MOST_LINK_WAIT_MILLIS = 2_000;
 
     /** An object that is in debt, or has work left from when it was. It always has one alarm or one notice to come. */
     static final class Pace {
@@ -79,42 +76,11 @@ final class Pacing {
         continuations = new Queues<>(store.table(Space.PACED_CONTINUATIONS, (id, out) -> out.name(id), Decoder::name));
     }
 
-    /**
-     * Makes a vat wait if it is likely to start a burst on a crowded link, and returns whether it did.
-     * Debts come only after a turn, so many vats that start at once would each put one turn ahead of everyone else's
-     * frames. And answers make no debts, so a vat that is lavish with those is slowed only here.
-     */
-    boolean defers(Vat vat) {
-        Habits habits = vat.habits;
-        long nowMillis = store.timeMillis();
-        int kernel = habits.burstKernel(nowMillis);
-        boolean mayBurst = kernel == Habits.NO_KERNEL
-                ? !habits.isLight() && !vat.isSession && protocol.links.isAnyJammed()
-                : protocol.links.isCrowded(kernel) && !protocol.connections.isLarge(vat.id, kernel);
-        habits.waitingSinceMillis = habits.waitingSinceMillis == 0 ? nowMillis : habits.waitingSinceMillis;
-        long waitedMillis = nowMillis - habits.waitingSinceMillis;
-        if (mayBurst && waitedMillis < MOST_LINK_WAIT_MILLIS) {
-            postpone(vat, Links.CROWDED_MILLIS);
-            return true;
-        }
-        habits.waitingSinceMillis = 0;
-        protocol.links.takeBurst(0);
-        return false;
-    }
-
     /** Puts off a vat's slice. Its mail waits, and does not wake it sooner. */
     void postpone(Vat vat, long millis) {
         alarms.set(
                 store.timeMillis() + millis,
                 new Alarms.Alarm(Alarms.Kind.VAT, vat.id, store.fresh(Names.Kind.RECORD), 0));
-    }
-
-    /** Follows each slice that was not deferred. */
-    void noteBurst(Vat vat) {
-        int kernel = protocol.links.takeBurst(Connections.SMALL_SHARE_BYTES);
-        if (kernel != Habits.NO_KERNEL) {
-            vat.habits.burst(kernel, store.timeMillis());
-        }
     }
 
     /** Tells the source of a call that has run, and asks it to wait if more such calls would only queue. */

@@ -50,10 +50,6 @@ final class Reports {
         return events.sessionsWithNews().isEmpty() ? retryMillis : 0;
     }
 
-    boolean crowdsLink(Attachment attachment) {
-        return attachment.receipts.crowdsLink(attachment.session, charges);
-    }
-
     void seal(List<Output> outputs, Pressure pressure) {
         if (waiting.isEmpty() && events.sessionsWithNews().isEmpty()) {
             return;
@@ -71,15 +67,12 @@ final class Reports {
                 continue;
             }
             Session session = sessions.peek(id);
-            if (attachment.isGreeted && attachment.receipts.takeWarning(id, charges, store.timeMillis())) {
-                outputs.add(
-                        new Output.ForClient(attachment.connection, ToClient.encode(List.of(new ToClient.Slowed()))));
-            }
-            long waitMillis = attachment.receipts.payOff(id, charges);
+            long waitMillis = charges.payOff(id, attachment.debt);
             long allowedBytes = sharedBytes > 0 ? PACKET_BYTES : hasSmallEvents(attachment, session) ? OWN_BYTES : 0;
             long givenBytes = report(
                     attachment,
-                    attachment.receipts.reportable(session.savedRequest),
+                    session.savedRequest,
+                    waitMillis > 0 ? 0 : charges.allowanceOf(id),
                     allowedBytes - pressure.unwrittenBytes(attachment.connection),
                     outputs);
             sharedBytes -= givenBytes;
@@ -92,8 +85,8 @@ final class Reports {
         waiting.addAll(served);
     }
 
-    /** Gives a client its events until they pass {@code allowedBytes}, and returns their size. */
-    long report(Attachment attachment, long saved, long allowedBytes, List<Output> outputs) {
+    /** Gives a client its events until they pass {@code allowedBytes}, and returns their size. It may then send {@code windowBytes}. */
+    long report(Attachment attachment, long saved, long windowBytes, long allowedBytes, List<Output> outputs) {
         Session session = sessions.peek(attachment.session);
         if (attachment.savedSent == attachment.savedNext) {
             attachment.savedNext = Math.max(saved, attachment.savedSent);
@@ -123,6 +116,10 @@ final class Reports {
         if (attachment.eventsSent >= attachment.eventsBeforeSaved && attachment.savedSent < attachment.savedNext) {
             messages.add(new ToClient.Saved(attachment.savedNext));
             attachment.savedSent = attachment.savedNext;
+        }
+        if (attachment.allowedBytes != windowBytes) {
+            messages.add(new ToClient.Allowed(windowBytes));
+            attachment.allowedBytes = windowBytes;
         }
         if (!messages.isEmpty()) {
             outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));

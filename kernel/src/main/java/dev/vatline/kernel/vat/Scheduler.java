@@ -1,13 +1,12 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
-import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Alarms;
-import dev.vatline.kernel.store.Stint;
+import dev.vatline.kernel.store.Slice;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
@@ -15,7 +14,6 @@ import java.util.Objects;
 
 /** Gives a vat its share of the kernel: a few notices and pieces of mail, in the order that the promises require. */
 public final class Scheduler {
-    private static final int SLICE_STEPS = 16;
 
     /** How often a vat looks whether its program has been loaded. */
     private static final long LOADING_MILLIS = 25;
@@ -53,45 +51,38 @@ public final class Scheduler {
         ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
     }
 
-    /** Does up to {@code budget} steps of an agenda's task, and returns how many they count as. */
-    public int run(long id, int budget, Pressure pressure) {
+    /** Does up to {@code budget} steps of an agenda's task, and returns how many. */
+    public int run(long id, int budget, Slice slice) {
         Vat vat = vats.edit(id);
         if (!vat.isEnding && !turns.isReady(vat)) {
+            vats.noteBacklog(vat, false);
             pacing.postpone(vat, LOADING_MILLIS);
             return 1;
         }
-        if (pacing.defers(vat)) {
-            return 1;
-        }
-        Stint stint = new Stint(store);
+
         int steps = 0;
         boolean hasMore;
-        boolean isHeavy;
+
         do {
             hasMore = vat.isEnding ? ending.step(vat) : step(vat);
             protocol.router.endStep();
             steps++;
-            isHeavy = stint.isHeavy();
-        } while (hasMore && !isHeavy && steps < Math.min(budget, SLICE_STEPS) && !pressure.isLate());
-        pacing.noteBurst(vat);
-        vat.habits.ran(isHeavy, !hasMore);
+        } while (hasMore && steps < budget && !slice.isOver(steps));
+        hasMore &= vat.isSession || vat.isEnding || !(vat.inbox.isEmpty() && vat.notices.isEmpty());
+vats.noteBacklog(vat, hasMore);
         vat.isScheduled = false;
         if (hasMore) {
-            vats.wakeAgain(vat);
+            vats.wake(vat);
         }
-        return isHeavy ? SLICE_STEPS : steps;
+        return steps;
     }
 
-    public boolean looksHeavy(long id) {
-        return vats.edit(id).habits.looksHeavy(store.timeMillis());
-    }
-
-    public void ring(Alarms.Alarm alarm) {
+    public void ring(Alarms.Alarm alarm, Slice slice) {
         switch (alarm.kind()) {
             case NOTICE -> vats.notice(alarm.vat(), alarm.id());
             case SESSION -> sessions.expire(alarm.vat());
             case PARTING -> sessions.partings.forget(alarm.detail());
-            case PLACE -> protocol.forwarding.drain(alarm.id());
+            case PLACE -> protocol.forwarding.drain(alarm.id(), slice);
             case VAT -> {
                 Vat vat = vats.edit(alarm.vat());
                 vat.isScheduled = false;

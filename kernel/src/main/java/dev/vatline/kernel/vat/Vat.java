@@ -10,7 +10,7 @@ final class Vat {
     final String name;
     final String program;
     final boolean isSession;
-    Habits habits = new Habits();
+
     Span inbox = new Span();
     Span notices = new Span();
 
@@ -41,7 +41,6 @@ final class Vat {
                 .number(answerBytes)
                 .flag(isScheduled)
                 .flag(isEnding);
-        habits.write(out);
     }
 
     static Vat read(Decoder in) {
@@ -53,7 +52,10 @@ final class Vat {
         vat.answerBytes = in.number();
         vat.isScheduled = in.flag();
         vat.isEnding = in.flag();
-        vat.habits = Habits.read(in);
+        // The first release ended this row with what it guessed of the vat.
+        while (in.remaining() > 0) {
+            in.tag();
+        }
         return vat;
     }
 }

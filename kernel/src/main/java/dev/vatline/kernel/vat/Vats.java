@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Mailboxes;
@@ -11,12 +12,12 @@ import dev.vatline.kernel.store.Queues;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 
 /** The vats of this kernel, and what waits for each of them. */
 final class Vats implements Mailboxes {
-    private static final int LEAST_MAIL = 512;
-    private static final int BACKLOG_MAIL = 32;
 
     final Queues<Mail> inboxes;
 
@@ -31,15 +32,15 @@ final class Vats implements Mailboxes {
     private final Table<Mail> allMail;
     private final Table<Call> allPacedCalls;
 
-    /** With more than this, what the calls under way need would be pushed out of memory. */
-    private final int mostMail;
+    private final int cachedRows;
 
-    /** With more than this, each call already costs more, since collections and checkpoints copy the queues. */
-    private final int longMail;
+    /** The length of each inbox whose vat's last slice left it more to do, and their sum. This is not stored. */
+    private final Map<Long, Long> backlogs = new HashMap<>();
+
+    private long runnableMail;
 
     Vats(Store store, Settings settings, Agenda agenda) {
-        mostMail = Math.max(LEAST_MAIL, settings.rowsInMemory() / 4);
-        longMail = Math.max(LEAST_MAIL, settings.rowsInMemory() / 16);
+        cachedRows = settings.rowsInMemory();
         this.agenda = agenda;
         vats = store.table(Space.VATS, Vat::write, Vat::read);
         allMail = store.table(Space.INBOXES, Mail::write, Mail::read);
@@ -84,17 +85,24 @@ final class Vats implements Mailboxes {
      * its kernel nothing, so that starts sooner.
      */
     boolean isBehind(Vat vat, long pacedBacklog, boolean isForClient) {
-        int limit = isForClient ? longMail : mostMail;
-        return (allMail.size() > limit && vat.inbox.length() > BACKLOG_MAIL)
-                || (allPacedCalls.size() > limit && pacedBacklog > BACKLOG_MAIL);
+        return Window.isBusy(vat.inbox.length(), allMail.size(), cachedRows, isForClient)
+                || Window.isBusy(pacedBacklog, allPacedCalls.size(), cachedRows, isForClient);
     }
 
     /** While many calls wait to start more work, the answers to the work under way go first. */
     @Override
     public boolean isBehindWithAnswers(long id) {
-        int limit = allPacedCalls.size() > LEAST_MAIL ? longMail : mostMail;
-        Vat vat = allMail.size() > limit ? vats.peek(id, 0) : null;
-        return vat != null && vat.answers > BACKLOG_MAIL;
+        if (allMail.size() <= Window.LEAST_BUSY_MAIL) {
+            return false;
+        }
+        Vat vat = vats.peek(id, 0);
+        boolean startsMore = allPacedCalls.size() > Window.LEAST_BUSY_MAIL;
+        return vat != null && Window.isBusy(vat.answers, allMail.size(), cachedRows, startsMore);
+    }
+
+    @Override
+    public long runnableMail() {
+        return runnableMail;
     }
 
     private static void countAnswer(Vat vat, Mail mail, int change) {
@@ -104,24 +112,18 @@ final class Vats implements Mailboxes {
         }
     }
 
-    /** Follows a slice that left a vat with more to do. A long inbox is read before more work can send it to disk. */
-    void wakeAgain(Vat vat) {
-        if (vat.habits.isLight() && vat.inbox.length() > mostMail) {
-            vat.isScheduled = true;
-            agenda.addPressing(Agenda.Kind.VAT, vat.id);
-        } else {
-            wake(vat);
+    /** Follows each slice of a vat. */
+    void noteBacklog(Vat vat, boolean hasMore) {
+        if (hasMore || !backlogs.isEmpty()) {
+            Long before = hasMore ? backlogs.put(vat.id, vat.inbox.length()) : backlogs.remove(vat.id);
+            runnableMail += (hasMore ? vat.inbox.length() : 0) - (before == null ? 0 : before);
         }
     }
 
     void wake(Vat vat) {
         if (!vat.isScheduled) {
             vat.isScheduled = true;
-            if (vat.habits.isBrief()) {
-                agenda.addBrief(Agenda.Kind.VAT, vat.id);
-            } else {
-                agenda.add(Agenda.Kind.VAT, vat.id);
-            }
+            agenda.add(Agenda.Kind.VAT, vat.id);
         }
     }
 

@@ -30,6 +30,7 @@ public final class Line {
     private boolean over;
     private String ending;
     private long requests;
+    private long allowedBytes;
     private long eventsSeen;
 
     public Line(Rig rig, Machine machine, String session, boolean lasting, Consumer<Event> handler) {
@@ -59,6 +60,11 @@ public final class Line {
         if (attached) {
             send(List.of(request));
         }
+    }
+
+    /** This client does not keep to it. */
+    public long allowedBytes() {
+        return allowedBytes;
     }
 
     public boolean allSaved() {
@@ -117,7 +123,7 @@ public final class Line {
                 }
                 case ToClient.Saved(long saved) -> unsaved.removeIf(request -> request.sequence() <= saved);
                 case ToClient.Numbered(long number, Event event) -> handle(number, event);
-                case ToClient.Slowed _ -> {}
+                case ToClient.Allowed(long bytes) -> allowedBytes = bytes;
                 case ToClient.Displaced _ -> throw new AssertionError("the rig abandons no connection");
                 case ToClient.Ended(ToClient.Cause cause, String reason) -> {
                     ending = cause + ": " + reason;

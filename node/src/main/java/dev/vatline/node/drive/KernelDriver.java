@@ -5,6 +5,9 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.flow.Gathering;
+import dev.vatline.kernel.flow.Portion;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.store.View;
 import dev.vatline.node.clock.ClusterTime;
@@ -44,8 +47,8 @@ public final class KernelDriver {
     /** How much input may wait in memory for a log that is not keeping up. */
     private static final long MAX_UNSEALED_BYTES = 16 << 20;
 
-    /** While large packets wait for a link, one still comes in this often, so that no client is stopped. */
-    private static final long JAM_NANOS = 2_000_000_000;
+    /** A client's packet is heavy work if it has more than this. */
+    private static final int SMALL_PACKET_BYTES = 16 << 10;
 
     private static final int RESUMED_CLIENTS = 2;
     private static final int PACKET_OVERHEAD_BYTES = 64;
@@ -79,8 +82,8 @@ public final class KernelDriver {
     private final ClusterTime time;
     private final Outlet outlet;
     private final Recorder recorder;
-    private final Gauges gauges;
-    private final Ration clientRation;
+    private final LoopPressure pressure;
+    private final Portion clientPortion = new Portion();
     private final Gathering gathering = new Gathering();
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final Set<Long> heldBack = new LinkedHashSet<>();
@@ -96,7 +99,6 @@ public final class KernelDriver {
     private boolean isStopped;
     private Loop.@Nullable Timer alarm;
     private long alarmNanos;
-    private long jamBulkNanos;
 
     public KernelDriver(
             int id,
@@ -113,11 +115,10 @@ public final class KernelDriver {
         this.time = time;
         this.outlet = outlet;
         this.recorder = recorder;
-        gauges = new Gauges(loop, leadership, clients);
-        clientRation = new Ration(loop, leadership);
-        jamBulkNanos = loop.steadyNanos();
+        pressure = new LoopPressure(loop, leadership, clients);
+
         kernel.observe(recorder);
-        kernel.heed(gauges);
+        kernel.heed(pressure);
         queueStep();
     }
 
@@ -152,18 +153,12 @@ public final class KernelDriver {
 
     /** Whether a client's large packet can be taken now, and not keep small ones waiting for long. */
     public boolean hasRoomForBulk() {
-        return clientRation.hasRoom() && hasRoom();
-    }
-
-    /** Whether to read one client's large packet now. Holding many clients back afterwards would be too late. */
-    public boolean admitsBulk(long connection) {
-        return hasRoomForBulk()
-                && (!kernel.mayClientJoinJam(connection) || loop.steadyNanos() - jamBulkNanos > JAM_NANOS);
+        return clientPortion.hasRoom(loop.steadyNanos(), leadership.isStrained()) && hasRoom();
     }
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receive(int peer, byte[] packet) {
-        gauges.received();
+
         take(packet, _ -> kernel.receive(peer, packet));
     }
 
@@ -181,17 +176,13 @@ public final class KernelDriver {
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
-        boolean isBulk = packet.length > Kernel.SMALL_PACKET_BYTES;
-        clientRation.spend(isBulk ? packet.length : 0);
-        jamBulkNanos = isBulk && kernel.mayClientJoinJam(connection) ? loop.steadyNanos() : jamBulkNanos;
+        boolean isBulk = packet.length > SMALL_PACKET_BYTES;
+        clientPortion.spend(isBulk ? Costs.nanos(0, packet.length) : 0);
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
-        tell(_ -> {
-            boolean hasRoom = isBulk ? hasRoomForBulk() : hasRoom();
-            Client client = hasRoom && !kernel.isClientAhead(connection) ? null : clients.get(connection);
-            if (client != null && heldBack.add(connection)) {
-                client.holdBack(true);
-            }
-        });
+        Client client = (isBulk ? hasRoomForBulk() : hasRoom()) ? null : clients.get(connection);
+        if (client != null && heldBack.add(connection)) {
+            client.holdBack(true);
+        }
     }
 
     public void disconnect(long connection) {
@@ -247,8 +238,10 @@ public final class KernelDriver {
     }
 
     private void take(byte[] packet, Consumer<Kernel> input) {
+        long startNanos = loop.steadyNanos();
         try {
             hand(input);
+            pressure.timer.tookPacket(loop.steadyNanos() - startNanos);
             unsealedBytes += packet.length + PACKET_OVERHEAD_BYTES;
         } catch (MalformedException e) {
             throw e;
@@ -308,29 +301,25 @@ public final class KernelDriver {
 
     private void advance() {
         kernel.setTime(time.nowMillis(loop), loop.steadyMillis());
-        gauges.startStep();
-        gauges.respite.startStep(loop.steadyNanos(), gathering.isCommitting());
+        pressure.timer.start(loop.steadyNanos());
         boolean hasMoreWork = kernel.work(STEP_BUDGET);
-        boolean isFull = gauges.ration.isSpent() || clientRation.isSpent() || !hasRoom();
-        if (kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty() || isFull) {
+        boolean isFull = pressure.portion.isSpent() || clientPortion.isSpent() || !hasRoom() || kernel.isBatchFull();
+        if (isFull || kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty()) {
             long gatherNanos = gathering.remainingNanos(loop.steadyNanos());
-            isWaitingForLog = gatherNanos > 0 && !hasMoreWork && !isFull;
-            if (isWaitingForLog) {
-                wakeWithin(gatherNanos);
-            } else {
+            isWaitingForLog = gatherNanos > 0 && !isFull;
+            if (!isWaitingForLog) {
                 seal();
+            } else if (!hasMoreWork) {
+                wakeWithin(gatherNanos);
             }
-        } else if (hasMoreWork) {
-            gauges.respite.noteSlow(loop.steadyNanos());
         }
+        hasMoreWork |= pressure.portion.stepEnded();
+        hasMoreWork |= clientPortion.stepEnded();
         hasMoreWork |= !heldBack.isEmpty() && hasRoomForBulk() && resumeClients();
-        if (hasMoreWork && gauges.respite.isOn() && gathering.isCommitting()) {
-            isWaitingForLog = true;
-            wakeWithin(Math.max(0, gauges.respite.remainingNanos(loop.steadyNanos())));
-        } else if (hasMoreWork) {
+        if (hasMoreWork) {
             queueStep();
         } else if (!isWaitingForLog) {
-            long dueMillis = heldBack.isEmpty() || hasRoomForBulk() ? kernel.millisUntilDue() : 0;
+            long dueMillis = heldBack.isEmpty() ? kernel.millisUntilDue() : 0;
             if (dueMillis != Long.MAX_VALUE) {
                 wakeWithin(Math.clamp(dueMillis, 1, MAX_SLEEP_MILLIS) * 1_000_000);
             }
@@ -338,8 +327,9 @@ public final class KernelDriver {
     }
 
     private void seal() {
+        long startNanos = loop.steadyNanos();
         List<Output> outputs = kernel.seal();
-        gauges.sealed(outputs);
+        pressure.sealed(outputs);
         if (!readers.isEmpty()) {
             readers.remove().run();
             if (!readers.isEmpty()) {
@@ -353,8 +343,8 @@ public final class KernelDriver {
         }
         List<Runnable> then = waiting;
         unsealedBytes = 0;
-        gauges.ration.sealed();
-        clientRation.sealed();
+        pressure.portion.sealed(loop.steadyNanos());
+        clientPortion.sealed(loop.steadyNanos());
         gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs.size());
         Runnable record = recorder.seal();
         Runnable committed = () -> {
@@ -367,14 +357,13 @@ public final class KernelDriver {
         } else {
             leadership.commit(committed);
         }
+        pressure.timer.sealed(loop.steadyNanos() - startNanos);
     }
 
     /** Lets a few clients go on in each step, or their packets would all come at once. Returns whether more could. */
     private boolean resumeClients() {
-        List<Long> resumed = heldBack.stream()
-                .filter(connection -> !kernel.isClientAhead(connection))
-                .limit(RESUMED_CLIENTS)
-                .toList();
+        List<Long> resumed = heldBack.stream().limit(RESUMED_CLIENTS).toList();
+
         for (long connection : resumed) {
             heldBack.remove(connection);
             Objects.requireNonNull(clients.get(connection)).holdBack(false);
@@ -384,15 +373,15 @@ public final class KernelDriver {
 
     private void release(List<Output> outputs, List<Runnable> then) {
         gathering.committed();
-        isWaitingForLog |= gauges.ration.committed();
-        isWaitingForLog |= clientRation.committed();
+        isWaitingForLog |= pressure.portion.committed();
+        isWaitingForLog |= clientPortion.committed();
         if (isStopped) {
             return;
         }
         for (Output output : outputs) {
             switch (output) {
                 case Output.ForKernel packet -> outlet.send(packet);
-                case Output.ForClient packet -> gauges.deliver(packet);
+                case Output.ForClient packet -> pressure.deliver(packet);
             }
         }
         then.forEach(Runnable::run);

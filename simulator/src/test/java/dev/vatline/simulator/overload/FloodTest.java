@@ -145,7 +145,7 @@ class FloodTest {
     }
 
     @Test
-    void aJammedLinkStopsNoClientAndDoesNotSlowOneThatSendsElsewhere() {
+    void aJammedLinkDoesNotSlowAClientThatSendsElsewhere() {
         Waterworks works = new Waterworks(Caps.DEFAULT);
         Client known = works.world.client("east");
         Client unknown = works.world.client("east");
@@ -173,8 +173,7 @@ class FloodTest {
 
         works.world.run(Duration.ofMillis(100));
         assertThat(knownSaved).isDone();
-        assertThat(unknownSaved).isNotDone();
-        works.world.run(Duration.ofSeconds(2));
+
         assertThat(unknownSaved).isDone();
         assertThat(works.world.kernel(0).census().unacknowledgedFrames()).isGreaterThan(10);
     }

@@ -90,22 +90,22 @@ class HeavyWorkTest {
     }
 
     @Test
-    void aVatThatHasSentABurstStillLooksHeavyAfterItsLightSlices() {
-        Flooder pump = works.pumpOn(0);
-        works.client.await(pump.flood(sink, new Flood(4, 16 << 10, 4)));
+    void aVatWhoseLastSliceWasHeavyWaitsForAPortionFromItsFirstTurn() {
+        Sink generous = works.sinkOn(0);
+        works.client.await(generous.give(256 << 10));
         works.world.run(Duration.ofSeconds(1));
         admitNoHeavyWork();
 
-        pump.flood(sink, FLOOD);
+        Promise<byte[]> second = generous.give(256 << 10);
         works.world.run(Duration.ofSeconds(1));
 
-        assertThat(works.client.await(sink.taken())).isEqualTo(4);
+        assertThat(second.isSettled()).isFalse();
     }
 
     private void admitNoHeavyWork() {
         works.world.kernel(0).heed(new Pressure() {
             @Override
-            public boolean admitsHeavyWork() {
+            public boolean admitsBacklog() {
                 return false;
             }
         });

@@ -103,11 +103,12 @@ class SlowTurnsTest {
     }
 
     @Test
-    void withoutTheRespiteItWaitsForMore() throws ReflectiveOperationException {
+    void withoutTheRestAfterAPortionItWaitsForMore() throws ReflectiveOperationException {
         Ablation restless = new Ablation(
-                "dev.vatline.node.drive.Respite",
-                "isOn",
-                code -> code.iconst_0().ireturn());
+                "dev.vatline.kernel.flow.Portion",
+                "hasRoom",
+                code -> code.iconst_1().ireturn());
+
         assertThat(restless.copyOf(Run.class).apply(1)).isGreaterThan(1);
     }
 }

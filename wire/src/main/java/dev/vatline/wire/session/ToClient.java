@@ -45,8 +45,8 @@ public sealed interface ToClient {
      */
     record Displaced() implements ToClient {}
 
-    /** The client is ahead of something that its calls need, and should have fewer requests under way. */
-    record Slowed() implements ToClient {}
+    /** Until the next of these, the client starts no call while it has this much unsaved. At first that is nothing. */
+    record Allowed(long unsavedBytes) implements ToClient {}
 
     static byte[] encode(List<ToClient> messages) {
         return new Encoder().list(messages, ToClient::write).finish();
@@ -64,7 +64,7 @@ public sealed interface ToClient {
             case Ended(Cause cause, String reason) ->
                 out.tag(3).number(cause.code).text(reason);
             case Displaced _ -> out.tag(4);
-            case Slowed _ -> out.tag(5);
+            case Allowed(long unsavedBytes) -> out.tag(5).number(unsavedBytes);
         }
     }
 
@@ -76,7 +76,7 @@ public sealed interface ToClient {
             case 2 -> new Numbered(in.number(), Event.read(in));
             case 3 -> new Ended(Cause.values()[in.below(Cause.values().length)], in.text());
             case 4 -> new Displaced();
-            case 5 -> new Slowed();
+            case 5 -> new Allowed(in.amount());
             default -> throw Decoder.unknown("kernel message", tag);
         };
     }

@@ -1,10 +1,10 @@
-package dev.vatline.node.drive;
+package dev.vatline.kernel.flow;
 
 /**
  * Says how long the next batch should gather input before it is sealed. Each batch costs a sync, and a packet for each
  * peer, however little it holds. A quiet kernel pays that at once, and a busy one waits in proportion to its last batch.
  */
-final class Gathering {
+public final class Gathering {
     /** With this many batches committing, even a quiet kernel waits a little. */
     private static final int EAGER_COMMITS = 2;
 
@@ -28,23 +28,23 @@ final class Gathering {
     private int committing;
     private boolean isPopular;
 
-    void sealed(long nowNanos, long turns, int packets) {
+    public void sealed(long nowNanos, long turns, int packets) {
         sealedNanos = nowNanos;
         busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
         isPopular = packets >= POPULAR_PACKETS;
         committing++;
     }
 
-    void committed() {
+    public void committed() {
         committing--;
     }
 
-    boolean isCommitting() {
+    public boolean isCommitting() {
         return committing > 0;
     }
 
     /** Zero or less if the next batch is due. A commit can make it due sooner. */
-    long remainingNanos(long nowNanos) {
+    public long remainingNanos(long nowNanos) {
         long waitNanos;
         if (busyNanos > 0 || isPopular) {
             waitNanos = isCommitting() ? COMMIT_NANOS : busyNanos;

@@ -1,0 +1,30 @@
+package dev.vatline.kernel.flow;
+
+/** What work counts as, and how much of it one flow may do before others have a turn. */
+public final class Costs {
+    /** What a frame counts as on a link, beside its bytes: small ones take their receiver longer than their size suggests. */
+    public static final int FRAME_BYTES = 256;
+
+    /** A flow's quantum on a link. One that has more than this waiting there gets a queue of its own. */
+    public static final int LINK_QUANTUM_BYTES = 64 << 10;
+
+    /** A flow's quantum of the processor. */
+    public static final long QUANTUM_NANOS = 500_000;
+
+    /** A byte that is sent or saved takes time later, in the seal and the log. So 64 KiB are about one quantum. */
+    public static final long NANOS_PER_BYTE = 8;
+
+    /** A slice of one vat or one draining queue ends after this many turns or frames, or after a quantum. */
+    public static final int SLICE_STEPS = 16;
+
+    private Costs() {}
+
+    public static long nanos(long elapsedNanos, long handledBytes) {
+        return Math.max(elapsedNanos, handledBytes * NANOS_PER_BYTE);
+    }
+
+    /** Whether a slice filled its quantum with bytes, or a whole {@link Portion} with time. */
+    public static boolean isHeavy(long elapsedNanos, long handledBytes) {
+        return handledBytes * NANOS_PER_BYTE >= QUANTUM_NANOS || elapsedNanos >= Portion.NANOS;
+    }
+}

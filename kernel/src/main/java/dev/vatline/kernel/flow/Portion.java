@@ -1,0 +1,75 @@
+package dev.vatline.kernel.flow;
+
+/**
+ * Lets heavy work into a kernel one portion for each commit. A small call needs several rounds of the loop and a sync in
+ * each kernel that it passes, and would otherwise find megabytes, or a slow turn, ahead of it every time.
+ *
+ * <p>When a portion is spent, flows with a backlog rest for one step, and then until all that was sealed by the end of
+ * that step has committed.
+ */
+public final class Portion {
+    /** A portion's size, in {@link Costs}. The rest after it is no longer, however slow the disk. */
+    public static final long NANOS = 2_000_000;
+
+    /** Heavy work is slowed by a log that others keep busy, and never stopped. */
+    private static final long STRAINED_REST_NANOS = 100_000_000;
+
+    private enum Phase {
+        OPEN,
+        SEALED,
+        FIRST_STEP,
+        COMMITTING
+    }
+
+    private Phase phase = Phase.OPEN;
+    private long spentNanos;
+    private long sealedNanos;
+    private int committingBatches;
+    private int awaitedBatches;
+
+    /** @param isStrained whether the log or the checkpoint is falling behind */
+    public boolean hasRoom(long nowNanos, boolean isStrained) {
+        long restNanos = isStrained ? STRAINED_REST_NANOS : awaitedBatches > 0 ? NANOS : 0;
+        if (phase == Phase.COMMITTING && nowNanos - sealedNanos >= restNanos) {
+            phase = Phase.OPEN;
+        }
+        return phase == Phase.OPEN && !isSpent();
+    }
+
+    public void spend(long costNanos) {
+        spentNanos += costNanos;
+    }
+
+    /** Whether the open batch ends a portion, and so should be sealed. */
+    public boolean isSpent() {
+        return spentNanos >= NANOS;
+    }
+
+    public void sealed(long nowNanos) {
+        committingBatches++;
+        if (isSpent()) {
+            spentNanos = 0;
+            if (phase == Phase.OPEN) {
+                sealedNanos = nowNanos;
+                phase = Phase.SEALED;
+            }
+        }
+    }
+
+    /** Returns whether it needs another step to go on. */
+    public boolean stepEnded() {
+        if (phase == Phase.FIRST_STEP) {
+            awaitedBatches = committingBatches;
+            phase = Phase.COMMITTING;
+        } else if (phase == Phase.SEALED) {
+            phase = Phase.FIRST_STEP;
+        }
+        return phase == Phase.FIRST_STEP;
+    }
+
+    /** Returns whether that was the last batch that it waited for. */
+    public boolean committed() {
+        committingBatches--;
+        return awaitedBatches > 0 && --awaitedBatches == 0;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.vatline.kernel.flow;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+
+/**
+ * How much one connection may have undelivered: the same for a vat and for a client. Past it the source goes at the
+ * slowest pace, which is never zero, so the call that would release a flood always gets through.
+ *
+ * <p>It is the soft limit, until a credit says that its call had to queue for a busy vat. It then closes to what is under
+ * way, and widens again with each credit that says no such thing. Calls that are held behind a promise never narrow it.
+ */
+public final class Window {
+    /** What a call costs to hold, beside its messages. */
+    public static final int CALL_BYTES = 128;
+
+    /** A source is also past its window while its own queue feeds a link that has this much on its way or waiting. */
+    public static final long LINK_BACKLOG_BYTES = Grants.MOST_LINK_BYTES + (1 << 20);
+
+    /** A link that has been silent for this long is cut off, and not just failing over. What waits for it counts as held. */
+    public static final long SILENT_LINK_MILLIS = 5_000;
+
+    /** The most that a client may send before it hears that it is saved. */
+    public static final long MOST_CLIENT_BYTES = 8 << 20;
+
+    /** A client that is past its window is let go on for this long at a time. */
+    public static final long CLIENT_PACE_MILLIS = 100;
+
+    /** How often a source looks again, when it waits for something that is moving. */
+    public static final int MOVING_POLL_MILLIS = 4;
+
+    /** And when it waits for calls that are held. */
+    public static final int HELD_POLL_MILLIS = 250;
+
+    /** However small its cache, a kernel with no more mail than this is not busy. */
+    public static final int LEAST_BUSY_MAIL = 512;
+
+    /** The count's standard error at the soft limit is one part in the square root of this. */
+    private static final int SAMPLES_IN_SOFT_LIMIT = 4096;
+
+    /** A narrow window must lapse, since it also counts calls that are held and may never be delivered. */
+    private static final int NARROW_MILLIS = 1_000;
+
+    /** It widens by one part in this many of what is delivered. */
+    private static final int GROWTH = 8;
+
+    /** A vat is busy with more mail than this, in a kernel that has too much in all. */
+    private static final int BUSY_VAT_MAIL = 32;
+
+    /** With more than this in a kernel, each call costs more, since collections and checkpoints copy the queues. */
+    private static final int BUSY_KERNEL_MAIL = 2048;
+
+    /** Slowing a vat costs its kernel a second queue, so that waits for this many times as much. */
+    private static final int VAT_PATIENCE = 4;
+
+    private long narrowUntilMillis;
+    private long narrowBytes;
+
+    /** What a sampled call is charged at least. */
+    public static long sampleBytes(long softBytes) {
+        return Math.max(1, softBytes / SAMPLES_IN_SOFT_LIMIT);
+    }
+
+    /** Whether one queue is so long, in a kernel with so much in all such queues, that those who fill it should wait. */
+    public static boolean isBusy(long queued, long queuedInKernel, long cachedRows, boolean isCheapToSlow) {
+        long mostMail = Math.clamp(cachedRows / 16, LEAST_BUSY_MAIL, BUSY_KERNEL_MAIL);
+        return queued > BUSY_VAT_MAIL && queuedInKernel > mostMail * (isCheapToSlow ? 1 : VAT_PATIENCE);
+    }
+
+    public boolean isNarrow(long nowMillis) {
+        return narrowUntilMillis > nowMillis;
+    }
+
+    public long bytes(long softBytes, long nowMillis) {
+        return isNarrow(nowMillis) ? Math.min(narrowBytes, softBytes) : softBytes;
+    }
+
+    /** Follows a credit for a call that had to queue. */
+    public void narrow(long undeliveredBytes, long softBytes, long nowMillis) {
+        narrowUntilMillis = nowMillis + NARROW_MILLIS;
+        narrowBytes = Math.max(sampleBytes(softBytes), undeliveredBytes - 1);
+    }
+
+    /** Follows any other credit. */
+    public void widen(long creditedBytes) {
+        narrowBytes += creditedBytes / GROWTH;
+    }
+
+    public void write(Encoder out) {
+        out.number(narrowUntilMillis).number(narrowBytes);
+    }
+
+    public static Window read(Decoder in) {
+        Window window = new Window();
+        window.narrowUntilMillis = in.number();
+        window.narrowBytes = in.number();
+        return window;
+    }
+}

@@ -1,0 +1,190 @@
+package dev.vatline.kernel.link;
+
+import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.flow.FairQueue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which one link's bundles leave. Light flows share one queue, in the order of their positions. A flow that
+ * has added more than a quantum since the link was last clear gets a queue of its own, and the queues take turns. That is
+ * safe because order comes from fences, and not from links. Nothing here is stored.
+ */
+final class SendQueue {
+    static final long SHARED = Long.MAX_VALUE;
+
+    /** Past this many runs, all flows share. That bounds this memory, and the gaps that the receiver must remember. */
+    private static final int MOST_RUNS = 4096;
+
+    /** Fetches a part of a stored bundle. */
+    interface Source {
+        Chunk chunk(long firstSequence, int index);
+    }
+
+    /** Bundles with consecutive positions. */
+    private static final class Run {
+        long nextSequence;
+        int nextChunk;
+        long lastSequence;
+
+        Run(long nextSequence, long lastSequence) {
+            this.nextSequence = nextSequence;
+            this.lastSequence = lastSequence;
+        }
+    }
+
+    private static final class Queue {
+        final Deque<Run> runs = new ArrayDeque<>(2);
+        long cost;
+    }
+
+    private final Queue shared = new Queue();
+    private final Map<Long, Queue> own = new HashMap<>();
+    private final Map<Long, Long> addedByFlow = new HashMap<>();
+
+    /** Only while some flow has a queue of its own. */
+    private @Nullable FairQueue turns;
+
+    private long cost;
+    private int runs;
+
+    boolean isEmpty() {
+        return runs == 0;
+    }
+
+    long cost() {
+        return cost;
+    }
+
+    /** What waits in a flow's own queue. */
+    long costOf(long flow) {
+        Queue queue = own.get(flow);
+        return queue == null ? 0 : queue.cost;
+    }
+
+    /** Notes the frames of a batch, before they are given their queues. */
+    void expect(List<Envelope> envelopes) {
+        if (isEmpty()) {
+            addedByFlow.clear();
+            long batchCost = 0;
+            for (Envelope envelope : envelopes) {
+                batchCost += envelope.roughCost();
+            }
+            if (batchCost <= Costs.LINK_QUANTUM_BYTES) {
+                return;
+            }
+        }
+        for (Envelope envelope : envelopes) {
+            addedByFlow.merge(envelope.flow(), envelope.roughCost(), Long::sum);
+        }
+    }
+
+    long queueOf(long flow) {
+        boolean isHeavy = !addedByFlow.isEmpty() && addedByFlow.getOrDefault(flow, 0L) > Costs.LINK_QUANTUM_BYTES;
+        return isHeavy && runs < MOST_RUNS ? flow : SHARED;
+    }
+
+    void add(long id, Bundle bundle) {
+        add(id, bundle.firstSequence(), bundle.lastSequence(), bundle.costFrom(0));
+    }
+
+    /** Replaces everything with one shared run. */
+    void restart(long firstSequence, long lastSequence, long runCost) {
+        shared.runs.clear();
+        shared.cost = 0;
+        own.clear();
+        turns = null;
+        cost = 0;
+        runs = 0;
+        if (firstSequence <= lastSequence) {
+            add(SHARED, firstSequence, lastSequence, runCost);
+        }
+    }
+
+    boolean hasShared() {
+        return !shared.runs.isEmpty();
+    }
+
+    /** The queue whose turn it is. There must be something to send. */
+    long next() {
+        while (turns != null) {
+            long id = turns.next(true);
+            if (id != SHARED || hasShared()) {
+                return id;
+            }
+            turns.served(0, false);
+        }
+        return SHARED;
+    }
+
+    /** Takes a chunk from the queue that {@link #next} named, or from the shared one out of turn. */
+    Chunk take(long id, boolean isInTurn, Source source) {
+        Queue queue = id == SHARED ? shared : Objects.requireNonNull(own.get(id));
+        Run run = queue.runs.element();
+        Chunk chunk = source.chunk(run.nextSequence, run.nextChunk++);
+        advance(queue, chunk.isLast() ? chunk.lastSequence() + 1 : run.nextSequence, chunk.cost());
+        if (turns != null && isInTurn) {
+            turns.served(chunk.cost(), !queue.runs.isEmpty());
+        }
+        if (queue.runs.isEmpty() && own.remove(id) != null && own.isEmpty()) {
+            turns = null;
+        }
+        return chunk;
+    }
+
+    /** Leaves out a bundle that has been acknowledged, if it was waiting to go again. */
+    void skip(Bundle bundle) {
+        Run run = shared.runs.peek();
+        if (run != null && run.nextSequence == bundle.firstSequence()) {
+            advance(shared, bundle.lastSequence() + 1, bundle.costFrom(run.nextChunk));
+        }
+    }
+
+    /** Whether any of the bundle that starts with a frame has yet to leave, given that none before it has. */
+    boolean startsWith(long sequence) {
+        return startsWith(shared, sequence) || own.values().stream().anyMatch(queue -> startsWith(queue, sequence));
+    }
+
+    private static boolean startsWith(Queue queue, long sequence) {
+        return !queue.runs.isEmpty() && queue.runs.element().nextSequence == sequence;
+    }
+
+    private void add(long id, long firstSequence, long lastSequence, long runCost) {
+        Queue queue = id == SHARED ? shared : own.computeIfAbsent(id, _ -> new Queue());
+        Run last = queue.runs.peekLast();
+        if (last != null && last.lastSequence + 1 == firstSequence) {
+            last.lastSequence = lastSequence;
+        } else {
+            queue.runs.add(new Run(firstSequence, lastSequence));
+            runs++;
+        }
+        queue.cost += runCost;
+        cost += runCost;
+        if (!own.isEmpty()) {
+            turns = Objects.requireNonNullElseGet(turns, () -> new FairQueue(Costs.LINK_QUANTUM_BYTES));
+            if (!shared.runs.isEmpty()) {
+                turns.wake(SHARED);
+            }
+            turns.wakeBehind(id);
+        }
+    }
+
+    private void advance(Queue queue, long nextSequence, long leavingCost) {
+        Run run = queue.runs.element();
+        if (nextSequence != run.nextSequence) {
+            run.nextSequence = nextSequence;
+            run.nextChunk = 0;
+        }
+        if (nextSequence > run.lastSequence) {
+            queue.runs.remove();
+            runs--;
+        }
+        queue.cost -= leavingCost;
+        cost -= leavingCost;
+    }
+}
