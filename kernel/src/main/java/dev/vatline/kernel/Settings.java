@@ -1,5 +1,6 @@
 package dev.vatline.kernel;
 
+import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.frame.Steps;
 import java.time.Duration;
 
@@ -8,12 +9,13 @@ import java.time.Duration;
  *
  * @param cachedRows how many rows of each table stay in memory between batches
  * @param lazyMillis how long counts and closes wait for other traffic to ride on
- * @param resendMillis how long a link waits for an acknowledgment before it sends again
+ * @param resendMillis how long a link waits for an acknowledgment before it asks for one
  * @param sessionMillis how long a session without a name outlives its connection
  * @param lastingSessionMillis how long a named session outlives its connection
  * @param idempotencyMillis how long an idempotency key is remembered
  * @param convoyMessages how many messages of a pipeline travel together with its work. Only tests change it.
  * @param blobBytes the size from which an array is stored once for all the rows that hold it. Only tests change it.
+ * @param chunkBytes the most that a link sends of a frame at once. Grants are in proportion. Only tests change it.
  */
 public record Settings(
         int cachedRows,
@@ -24,7 +26,8 @@ public record Settings(
         long idempotencyMillis,
         Caps caps,
         int convoyMessages,
-        int blobBytes) {
+        int blobBytes,
+        int chunkBytes) {
     public static final Settings DEFAULT = new Settings(
             32_768,
             100,
@@ -63,22 +66,27 @@ public record Settings(
                 idempotencyMillis,
                 Caps.DEFAULT,
                 Steps.MOST_MESSAGES,
-                16 << 10);
+                16 << 10,
+                Costs.CHUNK_BYTES);
     }
 
     public Settings with(Caps newCaps) {
-        return with(newCaps, convoyMessages, blobBytes);
+        return with(newCaps, convoyMessages, blobBytes, chunkBytes);
     }
 
     public Settings withConvoyMessages(int most) {
-        return with(caps, most, blobBytes);
+        return with(caps, most, blobBytes, chunkBytes);
     }
 
     public Settings withBlobBytes(int least) {
-        return with(caps, convoyMessages, least);
+        return with(caps, convoyMessages, least, chunkBytes);
     }
 
-    private Settings with(Caps newCaps, int newConvoyMessages, int newBlobBytes) {
+    public Settings withChunkBytes(int most) {
+        return with(caps, convoyMessages, blobBytes, most);
+    }
+
+    private Settings with(Caps newCaps, int newConvoyMessages, int newBlobBytes, int newChunkBytes) {
         return new Settings(
                 cachedRows,
                 lazyMillis,
@@ -88,6 +96,7 @@ public record Settings(
                 idempotencyMillis,
                 newCaps,
                 newConvoyMessages,
-                newBlobBytes);
+                newBlobBytes,
+                newChunkBytes);
     }
 }

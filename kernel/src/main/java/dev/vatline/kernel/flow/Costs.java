@@ -5,8 +5,8 @@ public final class Costs {
     /** What a frame counts as on a link, beside its bytes: small ones take their receiver longer than their size suggests. */
     public static final int FRAME_BYTES = 256;
 
-    /** A flow's quantum on a link. One that has more than this waiting there gets a queue of its own. */
-    public static final int LINK_QUANTUM_BYTES = 64 << 10;
+    /** A larger frame is cut up, so that other flows' frames can go between its parts. Half of this is a quantum on a link. */
+    public static final int CHUNK_BYTES = 128 << 10;
 
     /** A flow's quantum of the processor. */
     public static final long QUANTUM_NANOS = 500_000;

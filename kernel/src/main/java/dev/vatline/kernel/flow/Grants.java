@@ -17,21 +17,17 @@ import java.util.function.LongSupplier;
  * that depends on no program.
  */
 public final class Grants {
-    /** Enough for 60 MiB a second between regions. More would wait in a socket, ahead of other flows. */
-    public static final long MOST_LINK_BYTES = 5 << 20;
+    /** 5 MiB, which is enough for 60 MiB a second between regions. More would wait in a socket, ahead of other flows. */
+    public static final int MOST_LINK_CHUNKS = 40;
 
     /** Both ends forget a grant that has not been used for this long. */
     public static final long LAPSE_MILLIS = 1_000;
 
-    private static final long MOST_BUDGET_BYTES = 12 << 20;
-    private static final long LEAST_ALLOWANCE_BYTES = 32 << 10;
-    private static final long MOST_ALLOWANCE_BYTES = 1 << 20;
+    private static final int MOST_BUDGET_CHUNKS = 96;
+    private static final int MOST_ALLOWANCE_CHUNKS = 8;
 
     /** What each piece of waiting work takes from the budget. */
     private static final long WORK_BYTES = 1 << 10;
-
-    private static final long LEAST_GRANT_BYTES = 16 << 10;
-    private static final long MOST_GRANT_BYTES = 256 << 10;
 
     /** However far behind this kernel is, it makes one least grant this often. */
     private static final long LEAST_GRANT_MILLIS = 16;
@@ -51,6 +47,9 @@ public final class Grants {
         }
     }
 
+    private final long chunkBytes;
+    private final long leastGrantBytes;
+    private final long mostGrantBytes;
     private final long budgetBytes;
     private final LongSupplier waitingWork;
     private final Deque<Share> line = new ArrayDeque<>();
@@ -66,14 +65,18 @@ public final class Grants {
      * @param memoryBytes what may be on its way to this kernel at once
      * @param waitingWork how many turns and other tasks could run now
      */
-    public Grants(long memoryBytes, LongSupplier waitingWork) {
-        budgetBytes = Math.clamp(memoryBytes, LEAST_ALLOWANCE_BYTES, MOST_BUDGET_BYTES);
+    public Grants(long chunkBytes, long memoryBytes, LongSupplier waitingWork) {
+        this.chunkBytes = chunkBytes;
+        leastGrantBytes = chunkBytes / 8;
+        mostGrantBytes = 2 * chunkBytes;
+        budgetBytes = Math.clamp(memoryBytes, 2 * leastGrantBytes, MOST_BUDGET_CHUNKS * chunkBytes);
         this.waitingWork = waitingWork;
     }
 
     /** What a link may have on its way with no grant. A sender that has not heard takes its peer's to be like its own. */
     public long allowanceBytes() {
-        return Math.clamp(budgetBytes / 2 / Math.max(1, links), LEAST_ALLOWANCE_BYTES, MOST_ALLOWANCE_BYTES);
+        return Math.clamp(
+                budgetBytes / 2 / Math.max(1, links), 2 * leastGrantBytes, MOST_ALLOWANCE_CHUNKS * chunkBytes);
     }
 
     public Share open(int peer) {
@@ -85,7 +88,7 @@ public final class Grants {
     public void used(Share share, long bytes, long wantedBytes, long nowMillis) {
         share.wantedBytes = wantedBytes;
         long targetBytes = targetBytes(share);
-        setWindow(share, Math.clamp(share.windowBytes - bytes, -MOST_GRANT_BYTES, targetBytes), nowMillis);
+        setWindow(share, Math.clamp(share.windowBytes - bytes, -mostGrantBytes, targetBytes), nowMillis);
         if (!share.isInLine && share.windowBytes < targetBytes - targetBytes / 4) {
             share.isInLine = true;
             line.add(share);
@@ -104,7 +107,7 @@ public final class Grants {
     public long dueMillis(long nowMillis) {
         return line.isEmpty()
                 ? Long.MAX_VALUE
-                : freeBytes() >= LEAST_GRANT_BYTES ? nowMillis : grantedMillis + LEAST_GRANT_MILLIS;
+                : freeBytes() >= leastGrantBytes ? nowMillis : grantedMillis + LEAST_GRANT_MILLIS;
     }
 
     /** Tops up the links that are running low, in turn, and names each peer that should hear of it. */
@@ -112,11 +115,11 @@ public final class Grants {
         lapse(nowMillis);
         long freeBytes = line.isEmpty() ? 0 : freeBytes();
         if (nowMillis - grantedMillis >= LEAST_GRANT_MILLIS || nowMillis < grantedMillis) {
-            freeBytes = Math.max(freeBytes, LEAST_GRANT_BYTES);
+            freeBytes = Math.max(freeBytes, leastGrantBytes);
         }
-        while (!line.isEmpty() && freeBytes >= LEAST_GRANT_BYTES) {
+        while (!line.isEmpty() && freeBytes >= leastGrantBytes) {
             Share share = line.remove();
-            freeBytes -= topUp(share, Math.min(freeBytes, MOST_GRANT_BYTES), nowMillis);
+            freeBytes -= topUp(share, Math.min(freeBytes, mostGrantBytes), nowMillis);
             grantedMillis = nowMillis;
             share.isInLine = share.windowBytes < targetBytes(share);
             if (share.isInLine) {
@@ -130,7 +133,7 @@ public final class Grants {
 
     /** Twice what is under way, so that a stream which is growing asks before it has to wait. */
     private long targetBytes(Share share) {
-        return Math.max(allowanceBytes(), 2 * Math.min(share.wantedBytes, MOST_LINK_BYTES / 2));
+        return Math.max(allowanceBytes(), 2 * Math.min(share.wantedBytes, MOST_LINK_CHUNKS * chunkBytes / 2));
     }
 
     private long freeBytes() {

@@ -15,7 +15,7 @@ public final class Window {
     public static final int CALL_BYTES = 128;
 
     /** A source is also past its window while its own queue feeds a link that has this much on its way or waiting. */
-    public static final long LINK_BACKLOG_BYTES = Grants.MOST_LINK_BYTES + (1 << 20);
+    public static final long LINK_BACKLOG_BYTES = (Grants.MOST_LINK_CHUNKS + 8L) * Costs.CHUNK_BYTES;
 
     /** A link that has been silent for this long is cut off, and not just failing over. What waits for it counts as held. */
     public static final long SILENT_LINK_MILLIS = 5_000;

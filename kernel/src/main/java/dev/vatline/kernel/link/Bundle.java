@@ -10,24 +10,28 @@ import dev.vatline.kernel.flow.Costs;
  *
  * @param inline its bytes, or nothing if those are in {@link ChunkRows}
  */
-record Bundle(long firstSequence, int frames, byte[] inline, int sizeBytes) {
+record Bundle(long firstSequence, int frames, byte[] inline, int sizeBytes, int chunkBytes) {
+    static Bundle whole(long firstSequence, int frames, byte[] bytes) {
+        return new Bundle(firstSequence, frames, bytes, bytes.length, bytes.length);
+    }
+
     long lastSequence() {
         return firstSequence + frames - 1;
     }
 
     int chunks() {
-        return inline.length == sizeBytes ? 1 : Math.ceilDiv(sizeBytes, Chunk.BYTES);
+        return Math.ceilDiv(sizeBytes, chunkBytes);
     }
 
     /** What its chunks count as, from one of them on. */
     long costFrom(int chunk) {
-        return sizeBytes - (long) chunk * Chunk.BYTES + (long) frames * Costs.FRAME_BYTES;
+        return sizeBytes - (long) chunk * chunkBytes + (long) frames * Costs.FRAME_BYTES;
     }
 
     void write(Encoder out) {
         out.number(firstSequence).number(frames).bytes(inline);
         if (inline.length != sizeBytes) {
-            out.number(sizeBytes);
+            out.number(sizeBytes).number(chunkBytes);
         }
     }
 
@@ -35,6 +39,8 @@ record Bundle(long firstSequence, int frames, byte[] inline, int sizeBytes) {
         long firstSequence = in.amount();
         int frames = in.count();
         byte[] inline = in.bytes();
-        return new Bundle(firstSequence, frames, inline, inline.length > 0 ? inline.length : in.count());
+        return inline.length > 0
+                ? whole(firstSequence, frames, inline)
+                : new Bundle(firstSequence, frames, inline, in.count(), in.count());
     }
 }

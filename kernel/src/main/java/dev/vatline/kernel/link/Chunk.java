@@ -10,9 +10,6 @@ import java.util.List;
 
 /** A {@link Bundle} on its way, or part {@code index} of {@code count} of one. */
 record Chunk(long firstSequence, int frames, int index, int count, byte[] bytes) {
-    /** A larger bundle is cut up, so that other flows' frames can go between its parts. */
-    static final int BYTES = 128 << 10;
-
     long lastSequence() {
         return firstSequence + frames - 1;
     }
@@ -42,12 +39,12 @@ record Chunk(long firstSequence, int frames, int index, int count, byte[] bytes)
     }
 
     static Chunk read(Decoder in) {
-        Chunk chunk = new Chunk(in.amount(), in.count(), in.count(), in.below(Limits.PACKET_BYTES / BYTES), in.bytes());
+        Chunk chunk = new Chunk(in.amount(), in.count(), in.count(), in.count(), in.bytes());
         if (chunk.firstSequence < 1
                 || chunk.frames < 1
                 || Position.sequence(chunk.lastSequence()) != chunk.lastSequence()
                 || chunk.index >= chunk.count
-                || (chunk.count > 1 && chunk.bytes.length > BYTES)) {
+                || (long) chunk.count * chunk.bytes.length > Limits.PACKET_BYTES) {
             throw new MalformedException("a chunk's numbers are out of range");
         }
         return chunk;

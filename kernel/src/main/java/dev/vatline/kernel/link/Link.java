@@ -21,7 +21,7 @@ final class Link {
     /** A large grant is used over several milliseconds, or it would all be ahead of the next small frame. */
     private static final int BYTES_PER_MILLI = PACKET_BYTES;
 
-private static final int MOST_PACED_MILLIS = 8;
+    private static final int MOST_PACED_MILLIS = 8;
 
     private static final int MAX_DOUBLINGS = 2;
 
@@ -51,8 +51,8 @@ private static final int MOST_PACED_MILLIS = 8;
     private long owedSinceMillis = NEVER;
     private long silentSinceMillis = NEVER;
     private long pacedMillis = NEVER;
-private int leftBytes = BYTES_PER_MILLI;
-private int probes;
+    private int leftBytes = BYTES_PER_MILLI;
+    private int probes;
     private boolean owesReport;
     private boolean asks;
     private boolean isBlocked;
@@ -141,11 +141,13 @@ private int probes;
             windowBytes = Math.min(windowBytes, grants.allowanceBytes());
         }
         if (pacedMillis != nowMillis) {
-    // Only time in which it had something to send counts.
-    leftBytes = BYTES_PER_MILLI * (leftBytes > 0 || isBlocked ? 1 : Math.clamp(nowMillis - pacedMillis, 1, MOST_PACED_MILLIS));
-    pacedMillis = nowMillis;
-}
-do { List<Chunk> chunks = nextChunks(Math.min(leftBytes, PACKET_BYTES));
+            // Only time in which it had something to send counts.
+            leftBytes = BYTES_PER_MILLI
+                    * (leftBytes > 0 || isBlocked ? 1 : Math.clamp(nowMillis - pacedMillis, 1, MOST_PACED_MILLIS));
+            pacedMillis = nowMillis;
+        }
+        do {
+            List<Chunk> chunks = nextChunks(Math.min(leftBytes, PACKET_BYTES));
             isBlocked = !outbox.unsent.isEmpty() && !canSend();
             hasAsked &= chunks.isEmpty();
             asks |= isBlocked && !hasAsked;
@@ -157,7 +159,7 @@ do { List<Chunk> chunks = nextChunks(Math.min(leftBytes, PACKET_BYTES));
             }
         } while (canSend() && leftBytes > 0);
         transmitMillis = canSend() ? nowMillis + 1 : NEVER;
-leftBytes = outbox.unsent.isEmpty() ? Math.max(1, leftBytes) : leftBytes;
+        leftBytes = outbox.unsent.isEmpty() ? Math.max(1, leftBytes) : leftBytes;
         if (owedSinceMillis == NEVER && outbox.acknowledged() < outbox.sent()) {
             owedSinceMillis = nowMillis;
         }

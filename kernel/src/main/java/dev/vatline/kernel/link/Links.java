@@ -6,7 +6,6 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
-import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
@@ -62,7 +61,7 @@ public final class Links {
         this.settings = settings;
         this.gate = gate;
         this.agenda = agenda;
-        grants = new Grants(settings.caps().leavingBytes(), waitingWork);
+        grants = new Grants(settings.chunkBytes(), settings.caps().leavingBytes(), waitingWork);
         leavingChunks = new ChunkRows(store, Space.LEAVING_CHUNKS);
         arrivedChunks = new ChunkRows(store, Space.ARRIVED_CHUNKS);
         marks = store.table(Space.LINKS, Outbox.Marks::write, Outbox.Marks::read);
@@ -246,7 +245,7 @@ public final class Links {
     }
 
     private boolean isBehind(long flow, Link link) {
-        return link.isBacklogged(nowMillis) && link.outbox.unsent.costOf(flow) > Costs.LINK_QUANTUM_BYTES;
+        return link.isBacklogged(nowMillis) && link.outbox.unsent.hasBacklog(flow);
     }
 
     private void take(int peer, Chunk chunk, List<Envelope> frames, Consumer<Envelope> arrivals) {
@@ -276,7 +275,7 @@ public final class Links {
     private Link link(int peer) {
         Link link = links.get(peer);
         if (link == null) {
-            Outbox outbox = new Outbox(peer, bundles, leavingChunks, storedMarks(peer));
+            Outbox outbox = new Outbox(peer, settings.chunkBytes(), bundles, leavingChunks, storedMarks(peer));
             link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
             links.put(peer, link);
         }

@@ -11,7 +11,6 @@ import java.util.Objects;
 
 /** The durable side of a link to one peer: the frames that it has not acknowledged, and how far it has got. */
 final class Outbox {
-    private static final int BUNDLE_BYTES = Chunk.BYTES / 2;
 
     /** What is stored of a link beside its bundles. */
     record Marks(long sent, long acknowledged, long passed, long backlogBytes) {
@@ -27,9 +26,10 @@ final class Outbox {
     }
 
     /** Which of the bundles have yet to be sent. */
-    final SendQueue unsent = new SendQueue();
+    final SendQueue unsent;
 
     private final int peer;
+    private final int chunkBytes;
     private final Table<Bundle> bundles;
     private final ChunkRows chunks;
     private final List<Envelope> unsealed = new ArrayList<>();
@@ -38,8 +38,10 @@ final class Outbox {
     private long passed;
     private long backlogBytes;
 
-    Outbox(int peer, Table<Bundle> bundles, ChunkRows chunks, Marks marks) {
+    Outbox(int peer, int chunkBytes, Table<Bundle> bundles, ChunkRows chunks, Marks marks) {
         this.peer = peer;
+        this.chunkBytes = chunkBytes;
+        unsent = new SendQueue(chunkBytes / 2);
         this.bundles = bundles;
         this.chunks = chunks;
         sent = marks.sent;
@@ -87,7 +89,7 @@ final class Outbox {
         long queue = SendQueue.SHARED;
         for (Envelope envelope : unsealed) {
             long next = unsent.queueOf(envelope.flow());
-            if (frames > 0 && (next != queue || out.size() >= BUNDLE_BYTES)) {
+            if (frames > 0 && (next != queue || out.size() >= chunkBytes / 2)) {
                 store(queue, first, frames, out.finish());
                 first += frames;
                 frames = 0;
@@ -140,12 +142,14 @@ final class Outbox {
     }
 
     private void store(long queue, long first, int frames, byte[] bytes) {
-        boolean isLarge = bytes.length > Chunk.BYTES;
-        for (int from = 0; isLarge && from < bytes.length; from += Chunk.BYTES) {
-            byte[] part = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + Chunk.BYTES));
-            chunks.add(peer, first, from / Chunk.BYTES, part);
+        boolean isLarge = bytes.length > chunkBytes;
+        for (int from = 0; isLarge && from < bytes.length; from += chunkBytes) {
+            byte[] part = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + chunkBytes));
+            chunks.add(peer, first, from / chunkBytes, part);
         }
-        Bundle bundle = new Bundle(first, frames, isLarge ? new byte[0] : bytes, bytes.length);
+        Bundle bundle = isLarge
+                ? new Bundle(first, frames, new byte[0], bytes.length, chunkBytes)
+                : Bundle.whole(first, frames, bytes);
         bundles.add(peer, first, bundle);
         backlogBytes += bytes.length;
         unsent.add(queue, bundle);

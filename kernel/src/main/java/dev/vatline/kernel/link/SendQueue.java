@@ -1,6 +1,5 @@
 package dev.vatline.kernel.link;
 
-import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.flow.FairQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -43,6 +42,7 @@ final class SendQueue {
         long cost;
     }
 
+    private final long quantum;
     private final Queue shared = new Queue();
     private final Map<Long, Queue> own = new HashMap<>();
     private final Map<Long, Long> addedByFlow = new HashMap<>();
@@ -53,6 +53,10 @@ final class SendQueue {
     private long cost;
     private int runs;
 
+    SendQueue(long quantum) {
+        this.quantum = quantum;
+    }
+
     boolean isEmpty() {
         return runs == 0;
     }
@@ -61,10 +65,10 @@ final class SendQueue {
         return cost;
     }
 
-    /** What waits in a flow's own queue. */
-    long costOf(long flow) {
+    /** Whether a flow has more than a quantum waiting in a queue of its own. */
+    boolean hasBacklog(long flow) {
         Queue queue = own.get(flow);
-        return queue == null ? 0 : queue.cost;
+        return queue != null && queue.cost > quantum;
     }
 
     /** Notes the frames of a batch, before they are given their queues. */
@@ -75,7 +79,7 @@ final class SendQueue {
             for (Envelope envelope : envelopes) {
                 batchCost += envelope.roughCost();
             }
-            if (batchCost <= Costs.LINK_QUANTUM_BYTES) {
+            if (batchCost <= quantum) {
                 return;
             }
         }
@@ -85,7 +89,7 @@ final class SendQueue {
     }
 
     long queueOf(long flow) {
-        boolean isHeavy = !addedByFlow.isEmpty() && addedByFlow.getOrDefault(flow, 0L) > Costs.LINK_QUANTUM_BYTES;
+        boolean isHeavy = !addedByFlow.isEmpty() && addedByFlow.getOrDefault(flow, 0L) > quantum;
         return isHeavy && runs < MOST_RUNS ? flow : SHARED;
     }
 
@@ -166,7 +170,7 @@ final class SendQueue {
         queue.cost += runCost;
         cost += runCost;
         if (!own.isEmpty()) {
-            turns = Objects.requireNonNullElseGet(turns, () -> new FairQueue(Costs.LINK_QUANTUM_BYTES));
+            turns = Objects.requireNonNullElseGet(turns, () -> new FairQueue(quantum));
             if (!shared.runs.isEmpty()) {
                 turns.wake(SHARED);
             }

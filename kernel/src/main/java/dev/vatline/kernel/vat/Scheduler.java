@@ -69,7 +69,7 @@ public final class Scheduler {
             steps++;
         } while (hasMore && steps < budget && !slice.isOver(steps));
         hasMore &= vat.isSession || vat.isEnding || !(vat.inbox.isEmpty() && vat.notices.isEmpty());
-vats.noteBacklog(vat, hasMore);
+        vats.noteBacklog(vat, hasMore);
         vat.isScheduled = false;
         if (hasMore) {
             vats.wake(vat);

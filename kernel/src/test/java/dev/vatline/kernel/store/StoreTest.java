@@ -155,7 +155,9 @@ class StoreTest {
         open(100);
         IntStream.range(0, 64).forEach(row -> table.peek(2, row));
         assertThat(store.isBatchFull()).isTrue();
-        assertThat(store.effort()).as("what is cached must not decide what runs next").isZero();
+        assertThat(store.effort())
+                .as("what is cached must not decide what runs next")
+                .isZero();
     }
 
     @Test
