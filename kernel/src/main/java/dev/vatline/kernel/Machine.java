@@ -128,8 +128,9 @@ final class Machine implements Kernel {
             Slice slice = new Slice(store, clock);
             steps += run(task, budget - steps, slice);
             long costNanos = slice.costNanos();
-            agenda.finish(costNanos);
-            if (costNanos >= Costs.QUANTUM_NANOS && slice.isHeavy()) {
+            boolean isHeavy = costNanos >= Costs.QUANTUM_NANOS && slice.isHeavy();
+            agenda.finish(costNanos, isHeavy);
+            if (isHeavy) {
                 pressure.didHeavyWork(costNanos);
             }
             if (pressure.isLate()) {

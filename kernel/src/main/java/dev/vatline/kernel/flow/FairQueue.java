@@ -23,6 +23,7 @@ public final class FairQueue {
         final long id;
         long deficit;
         long round;
+        long waker;
         boolean isActive;
 
         Flow(long id, long deficit) {
@@ -45,12 +46,17 @@ public final class FairQueue {
 
     /** Says that a flow has work. It goes ahead of the round, unless it has spent its quantum. */
     public void wake(long id) {
-        wake(id, true);
+        wake(id, id);
+    }
+
+    /** As {@link #wake(long)}, for work that another flow has caused. */
+    public void wake(long id, long waker) {
+        activate(id, waker, true);
     }
 
     /** As {@link #wake}, for a flow that is known to have a backlog. */
     public void wakeBehind(long id) {
-        wake(id, false);
+        activate(id, id, false);
     }
 
     public boolean hasFlow(boolean admitsBacklog) {
@@ -88,7 +94,19 @@ public final class FairQueue {
         }
     }
 
-    private void wake(long id, boolean mayGoAhead) {
+    /**
+     * Follows heavy work by a flow. The flows that the same one has woken lose their place ahead of the round. Otherwise one
+     * caller could start a hundred heavy turns, each of which would go first.
+     */
+    public void sendSiblingsBehind(long id) {
+        Flow heavy = flows.get(id);
+        for (int left = fresh.size(); heavy != null && left > 0; left--) {
+            Flow flow = fresh.remove();
+            (flow.waker == heavy.waker ? backlogged : fresh).add(flow);
+        }
+    }
+
+    private void activate(long id, long waker, boolean mayGoAhead) {
         Flow flow = flows.get(id);
         if (flow == null) {
             if (flows.size() > REMEMBERED_FLOWS + 2 * (fresh.size() + backlogged.size())) {
@@ -99,6 +117,7 @@ public final class FairQueue {
         }
         if (!flow.isActive) {
             flow.isActive = true;
+            flow.waker = waker;
             if (flow.deficit > 0 && flow.round != round) {
                 flow.deficit = quantum;
             }

@@ -60,7 +60,7 @@ public final class Agenda {
         long owner = kind == Kind.VAT ? subject : flow;
         Span span = spans.editOrAdd(owner, 0, Span::new);
         if (span.isEmpty()) {
-            flows.wake(owner);
+            flows.wake(owner, flow);
         }
         tasks.push(owner, span, new Task(kind, subject));
     }
@@ -84,11 +84,14 @@ public final class Agenda {
         return tasks.pop(flow, Objects.requireNonNull(spans.edit(flow, 0)));
     }
 
-    public void finish(long costNanos) {
+    public void finish(long costNanos, boolean wasHeavy) {
         boolean hasMore = !Objects.requireNonNull(spans.peek(takenFlow, 0)).isEmpty();
         if (!hasMore) {
             spans.remove(takenFlow, 0);
         }
         flows.served(costNanos, hasMore);
+        if (wasHeavy) {
+            flows.sendSiblingsBehind(takenFlow);
+        }
     }
 }

@@ -1,0 +1,79 @@
+package dev.vatline.kernel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.vatline.kernel.flow.FairQueue;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class FairQueueTest {
+    private static final long QUANTUM = 1_000;
+
+    private final FairQueue queue = new FairQueue(QUANTUM);
+
+    @Test
+    void backloggedFlowsGetEqualSharesWhateverTheSizeOfTheirPieces() {
+        long[] pieces = {7, 300, 2_500, 40_000};
+        long[] got = new long[pieces.length];
+        LongStream.range(0, pieces.length).forEach(queue::wake);
+
+        for (long total = 0; total < 20_000_000; ) {
+            int flow = (int) queue.next(true);
+            queue.served(pieces[flow], true);
+            got[flow] += pieces[flow];
+            total += pieces[flow];
+        }
+
+        for (long share : got) {
+            assertThat(share).isCloseTo(5_000_000, withinPercentage(2));
+        }
+    }
+
+    @Test
+    void aLightFlowNeverWaitsForARound() {
+        SplittableRandom random = new SplittableRandom(1);
+        LongStream.rangeClosed(1, 50).forEach(queue::wakeBehind);
+
+        for (int call = 0; call < 1_000; call++) {
+            for (int piece = 0; piece < 10; piece++) {
+                queue.next(true);
+                queue.served(random.nextLong(QUANTUM, 2 * QUANTUM), true);
+            }
+            queue.wake(0);
+            assertThat(queue.next(false)).isZero();
+            queue.served(QUANTUM / 20, false);
+        }
+    }
+
+    @Test
+    void aFlowThatKeepsWakingCannotStarveABacklog() {
+        queue.wakeBehind(1);
+        int backlogTurns = 0;
+
+        for (int piece = 0; piece < 1_000; piece++) {
+            queue.wake(0);
+            boolean isBacklog = queue.next(true) == 1;
+            queue.served(QUANTUM / 10, isBacklog);
+            backlogTurns += isBacklog ? 1 : 0;
+        }
+
+        assertThat(backlogTurns).isBetween(400, 600);
+    }
+
+    @Test
+    void heavyWorkSendsTheFlowsWithTheSameWakerBehindAndNoOthers() {
+        LongStream.rangeClosed(1, 100).forEach(id -> queue.wake(id, 500));
+        queue.wake(200, 501);
+
+        assertThat(queue.next(false)).isOne();
+        queue.served(10 * QUANTUM, false);
+        queue.sendSiblingsBehind(1);
+
+        assertThat(queue.next(false)).isEqualTo(200);
+        queue.served(1, false);
+        assertThat(queue.hasFlow(false)).isFalse();
+        assertThat(queue.next(true)).isEqualTo(2);
+    }
+}
