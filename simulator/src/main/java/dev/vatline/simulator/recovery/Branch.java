@@ -14,7 +14,7 @@ interface Branch extends Remote {
     /** Opens a connection, so that no timed request waits for one. */
     void greet();
 
-    Promise<Void> start(double hotPerSecond, double othersPerSecond);
+    void start(double hotPerSecond, double othersPerSecond);
 
     Promise<Books> stop();
 

@@ -41,12 +41,11 @@ final class BranchVat extends Durable<BranchSteps> implements Branch, BranchStep
     public void greet() {}
 
     @Override
-    public Promise<Void> start(double toHot, double toOthers) {
+    public void start(double toHot, double toOthers) {
         hotPerSecond = toHot;
         allPerSecond = toHot + toOthers;
         dueMillis = now().toEpochMilli();
         scheduleTick(random());
-        return Promise.done();
     }
 
     @Override

@@ -22,6 +22,7 @@ final class HotLoad {
     private static final double OTHER_CALLS_PER_SECOND = 4;
     private static final int REGIONS = 3;
     private static final int PARTNERS_PER_REGION = 8;
+    private static final int RAMP_SECONDS = 10;
     private static final int HOPS = 10;
     private static final Duration SAMPLE_GAP = Duration.ofMillis(100);
 
@@ -84,9 +85,15 @@ final class HotLoad {
         world.settle();
     }
 
+    /** The load grows over a few seconds, as a day's does. */
     void start() {
         List<Branch> branches = branchesByClient.getFirst();
-        askEach(kernel -> branches.get(kernel).start(HOT_CALLS_PER_SECOND, OTHER_CALLS_PER_SECOND));
+        for (int step = 0; step < RAMP_SECONDS; step++) {
+            for (int kernel = step; kernel < branches.size(); kernel += RAMP_SECONDS) {
+                branches.get(kernel).start(HOT_CALLS_PER_SECOND, OTHER_CALLS_PER_SECOND);
+            }
+            world.run(Duration.ofSeconds(1));
+        }
         sample();
     }
 

@@ -29,7 +29,7 @@ public final class RegionCut {
     /** Simulated disks are in the heap, so the quiet nodes keep little log. */
     private static final LogTuning SHORT_LOGS = new LogTuning(4 << 20, 192 << 10, 64 << 10, 64 << 10, 256 << 10);
 
-    private static final int WARM_UP_SECONDS = 10;
+    private static final int WARM_UP_SECONDS = 4;
     private static final int QUIET_SECONDS = 10;
 
     /** Times are usual again once they have stayed within this of the quiet p99, for {@link #STEADY_SECONDS}. */
