@@ -2,6 +2,7 @@ package dev.vatline.api;
 
 import dev.vatline.api.spi.CurrentTurn;
 import java.lang.reflect.Proxy;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -55,12 +56,12 @@ public abstract class Durable<S> {
 
     /** Runs a step once {@code needed} of these have settled, or the time is up. A null timeout never ends. */
     protected final S afterSome(int needed, Collection<? extends Remote> promises, @Nullable Duration timeout) {
-        return CurrentTurn.get().await(this, promises, needed, timeout == null ? null : now().plus(timeout));
+        return CurrentTurn.get().await(this, promises, needed, timeout == null ? null : timeAfter(timeout));
     }
 
     /** Runs a step after a delay. */
     protected final S after(Duration delay) {
-        return at(now().plus(delay));
+        return at(timeAfter(delay));
     }
 
     /** Runs a step at a time, or as soon after it as possible. */
@@ -75,7 +76,7 @@ public abstract class Durable<S> {
 
     /** A delayed step that can be cancelled: {@code expiry = schedule(delay, steps -> steps.expire(id))}. */
     protected final Timer schedule(Duration delay, Consumer<S> step) {
-        return CurrentTurn.get().schedule(this, now().plus(delay), step);
+        return CurrentTurn.get().schedule(this, timeAfter(delay), step);
     }
 
     /**
@@ -135,6 +136,15 @@ public abstract class Durable<S> {
      */
     protected static <T extends Remote> T export(Class<T> type, T object) {
         return CurrentTurn.get().export(type, object);
+    }
+
+    /** A delay that passes either end of time stops there. */
+    private static Instant timeAfter(Duration delay) {
+        try {
+            return now().plus(delay);
+        } catch (ArithmeticException | DateTimeException _) {
+            return delay.isNegative() ? Instant.MIN : Instant.MAX;
+        }
     }
 
     /** An object is equal to itself and to the references that name it. */

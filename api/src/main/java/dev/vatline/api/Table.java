@@ -1,6 +1,7 @@
 package dev.vatline.api;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * that owns it: {@code private final Table<String, Long> balances = table();}
  *
  * <p>A key is a boolean, a whole number, a string, a {@code byte[]}, a {@code UUID}, an {@code Instant}, a {@code
- * LocalDate}, an enum (by name), a reference, or a record of these (by its components in turn). Values are copies: a
- * change to one is saved only by {@link #put}.
+ * LocalDate}, a {@code Currency}, an enum (by name), a reference, or a record of these (by its components in turn). Values are copies: a
+ * change to one is saved only by {@link #put} or {@link #update}, and a turn that ends with an unsaved change fails.
  */
 public interface Table<K, V> {
     /** One key and its value. */
@@ -36,6 +37,27 @@ public interface Table<K, V> {
     void put(K key, V value);
 
     void remove(K key);
+
+    /**
+     * Replaces a row's value with a function of it, and returns the result. For the function, null is no row: it gets null
+     * if there is none, and returns null to remove it.
+     */
+    default @Nullable V update(K key, UnaryOperator<@Nullable V> change) {
+        V changed = change.apply(get(key));
+        if (changed == null) {
+            remove(key);
+        } else {
+            put(key, changed);
+        }
+        return changed;
+    }
+
+    /** As above, but the function gets {@code initial} if there is no row: {@code totals.update(day, 0L, n -> n + 1)}. */
+    default V update(K key, V initial, UnaryOperator<V> change) {
+        V changed = change.apply(getOrDefault(key, initial));
+        put(key, changed);
+        return changed;
+    }
 
     /** Every row. */
     default Cursor all() {

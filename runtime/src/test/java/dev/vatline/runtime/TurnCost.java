@@ -4,11 +4,14 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
 import dev.vatline.runtime.vat.Code;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Value;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -51,6 +54,35 @@ public final class TurnCost {
         }
     }
 
+    interface Books extends Remote {
+        void post(Entry entry);
+
+        void tag(String tag);
+    }
+
+    record Entry(String account, long cents) {}
+
+    /** Has what the checks on saving look at: records, collections and rows. */
+    static final class Ledger extends Durable<Void> implements Books {
+        private final Table<String, Entry> balances = table();
+        private final Table<String, List<String>> tags = table();
+        private final List<Entry> recent = new ArrayList<>(Collections.nCopies(10, new Entry("ann", 1)));
+
+        @Override
+        public void post(Entry entry) {
+            balances.put(
+                    "ann", new Entry("ann", balances.getOrDefault("ann", entry).cents() + entry.cents()));
+            recent.set(0, entry);
+        }
+
+        @Override
+        public void tag(String tag) {
+            List<String> all = tags.getOrDefault("ann", new ArrayList<>(Collections.nCopies(10, tag)));
+            all.set(0, tag);
+            tags.put("ann", all);
+        }
+    }
+
     private TurnCost() {}
 
     public static void main(String[] arguments) {
@@ -61,6 +93,10 @@ public final class TurnCost {
         time("increment", 1_000_000, bench, tally, "increment", payload);
         time("send and wait", 1_000_000, bench, tally, "forward", bench.reference(tally), payload);
         time("refusal", 1_000_000, bench, tally, "refuse");
+        Bench books = Jars.bench(_ -> Ledger.class);
+        long ledger = books.create("Ledger");
+        time("ten records and a row", 200_000, books, ledger, "post", new Entry("ann", 5));
+        time("ten records and a list row", 200_000, books, ledger, "tag", "new");
     }
 
     private static void time(String name, int turns, Bench bench, long object, String method, Object... arguments) {

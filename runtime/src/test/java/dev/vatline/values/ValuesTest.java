@@ -252,7 +252,9 @@ class ValuesTest {
 
     @Test
     void recordsEvolve() {
-        assertThat(copy(new Before(3, "x", "t"), After.class)).isEqualTo(new After(3, Optional.of("t"), 0, List.of()));
+        assertThat(copy(new Before(3, null, "t"), After.class)).isEqualTo(new After(3, Optional.of("t"), 0, List.of()));
+        assertRefused(
+                new Before(3, "x", "t"), After.class, "lacks the component \"added\", and has the unknown \"dropped\"");
         assertThat(copy("GREEN", Colour.class)).isEqualTo(Colour.EMERALD);
     }
 

@@ -4,7 +4,11 @@ import dev.vatline.base.Limits;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 
-/** The codes and limits of the values' encoding, which is CBOR (RFC 8949) without its chunked strings and half floats. */
+/**
+ * The codes and limits of the values' encoding, which is CBOR (RFC 8949) without its chunked strings and half floats.
+ * The fields of a record run until a break, and those of a map are counted. So a reader can tell a record that some
+ * version of a class wrote from one that was spelt out in JSON.
+ */
 final class Cbor {
     /** The part of an item's first byte that is one of the major types below. */
     static final int MAJOR_BITS = 0xE0;
@@ -38,6 +42,20 @@ final class Cbor {
 
     /** On a null that is a promise's value, where a bare null would be no promise at all. */
     static final int SETTLED_NULL_TAG = 40_001;
+
+    /** On a set, and on a map that is written as pairs. */
+    static final int UNORDERED_TAG = 258;
+
+    /** On a set or a map that sorts itself. */
+    static final int SORTED_TAG = 40_002;
+
+    /** On an {@code EnumSet} or an {@code EnumMap}. */
+    static final int BY_ENUM_TAG = 40_003;
+
+    /** This plus the form is on the fields of a record or an object that has migrations. */
+    static final int FORM_TAG = 41_000;
+
+    static final int MAX_FORM = 1000;
 
     /** The first field of a record or enum constant that belongs to a sealed interface. */
     static final String TYPE_FIELD = "@type";

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link CborWriter} wrote, a token at a time. Any fault in the bytes is a {@link ValueException}. */
@@ -15,6 +16,12 @@ final class CborReader {
     private final byte[] bytes;
     private int offset;
     private Token token = Token.END;
+
+    /** Where the current item starts. */
+    private int start;
+
+    /** The tag on the current list or fields, or zero. */
+    private int tag;
 
     /** A whole number, a reference's index, a boolean, or the length of the text or bytes before the offset. */
     private long argument;
@@ -62,6 +69,55 @@ final class CborReader {
         }
     }
 
+    /** Of the list or fields that have just started. */
+    int tag() {
+        return token == Token.LIST || token == Token.FIELDS ? tag : 0;
+    }
+
+    /** Whether what has just started is a set, or a map that is sorted or written as pairs. */
+    boolean isUnordered() {
+        return isCollectionTag(tag());
+    }
+
+    /** Whether the fields that have just started are a map's. */
+    boolean isCounted() {
+        return token == Token.FIELDS && remaining != UNTIL_BREAK;
+    }
+
+    /** The text of one of the fields that have just started, or null if there is none. The reader does not move. */
+    @Nullable
+    String findText(Label field) {
+        CborReader ahead = new CborReader(bytes);
+        ahead.offset = offset;
+        ahead.remaining = remaining;
+        ahead.depth = 1;
+        ahead.outer = new int[1];
+        while (!ahead.takes(field)) {
+            if (ahead.next() != Token.TEXT || ahead.next() == Token.END) {
+                return null;
+            }
+            ahead.skip();
+        }
+        return ahead.nextName();
+    }
+
+    /** Copies the current item with its references numbered anew, and moves to its last token. */
+    void copy(CborWriter out, LongUnaryOperator renumber) {
+        int copied = start;
+        int inside = token == Token.LIST || token == Token.FIELDS ? depth : depth + 1;
+        for (; ; next()) {
+            if (token == Token.REFERENCE) {
+                out.raw(Arrays.copyOfRange(bytes, copied, start));
+                out.reference(renumber.applyAsLong(argument));
+                copied = offset;
+            }
+            if (depth < inside) {
+                out.raw(Arrays.copyOfRange(bytes, copied, offset));
+                return;
+            }
+        }
+    }
+
     boolean fitsLong() {
         return number == null || (number instanceof BigInteger whole && whole.bitLength() < Long.SIZE);
     }
@@ -94,7 +150,6 @@ final class CborReader {
     /** As {@code next} and then {@link #text}, for a name that is likely to come again. Null if the item is not a string. */
     @Nullable
     String nextName() {
-        int start = offset;
         if (next() != Token.TEXT) {
             return null;
         }
@@ -107,6 +162,7 @@ final class CborReader {
     }
 
     private Token item() {
+        start = offset;
         int first = nextByte();
         if (first == Cbor.BREAK && remaining == UNTIL_BREAK) {
             return leave();
@@ -117,8 +173,8 @@ final class CborReader {
             case Cbor.UNSIGNED, Cbor.NEGATIVE -> whole(first);
             case Cbor.BYTES -> span(first, Token.BYTES);
             case Cbor.TEXT -> span(first, Token.TEXT);
-            case Cbor.LIST -> enter(first, Token.LIST);
-            case Cbor.FIELDS -> enter(first, Token.FIELDS);
+            case Cbor.LIST -> enter(first, Token.LIST, 0);
+            case Cbor.FIELDS -> enter(first, Token.FIELDS, 0);
             case Cbor.TAG -> tagged(argument(first));
             default -> simple(first);
         };
@@ -154,7 +210,8 @@ final class CborReader {
         return kind;
     }
 
-    private Token enter(int first, Token kind) {
+    private Token enter(int first, Token kind, int itsTag) {
+        tag = itsTag;
         if (depth == Cbor.MAX_DEPTH) {
             throw Cbor.tooDeep();
         }
@@ -198,8 +255,20 @@ final class CborReader {
             int scale = exponent.bitLength() < Short.SIZE ? -exponent.intValue() : Integer.MAX_VALUE;
             number = Cbor.bounded(new BigDecimal(partOfDecimal(), scale));
             return Token.FRACTION;
+        } else if (isCollectionTag(tag) && (first & Cbor.MAJOR_BITS) == Cbor.LIST) {
+            return enter(first, Token.LIST, (int) tag);
+        } else if ((isCollectionTag(tag) || isFormTag(tag)) && (first & Cbor.MAJOR_BITS) == Cbor.FIELDS) {
+            return enter(first, Token.FIELDS, (int) tag);
         }
         return big(tag, first);
+    }
+
+    private static boolean isCollectionTag(long tag) {
+        return tag == Cbor.UNORDERED_TAG || tag == Cbor.SORTED_TAG || tag == Cbor.BY_ENUM_TAG;
+    }
+
+    private static boolean isFormTag(long tag) {
+        return tag > Cbor.FORM_TAG && tag <= Cbor.FORM_TAG + Cbor.MAX_FORM;
     }
 
     private Token big(long tag, int first) {

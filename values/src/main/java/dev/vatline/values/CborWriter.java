@@ -62,6 +62,11 @@ final class CborWriter {
         }
     }
 
+    void reference(long index) {
+        head(Cbor.TAG, Cbor.REFERENCE_TAG);
+        number(index);
+    }
+
     void text(String text) {
         if (text.length() <= SHORT_TEXT_CHARS && ascii(text)) {
             return;

@@ -70,7 +70,7 @@ public final class EnumShape implements Shape {
             out.value(nameOf(constant));
             return;
         }
-        out.startFields();
+        out.startFields(1);
         out.field(Cbor.TYPE_FIELD, tag);
         out.field(Cbor.CONSTANT_FIELD, nameOf(constant));
         out.endFields();
@@ -81,11 +81,15 @@ public final class EnumShape implements Shape {
         return in.token() == Token.FIELDS ? readFields(in) : constant(in.text());
     }
 
-    Object readFields(ValueReader in) {
+    private Object readFields(ValueReader in) {
         String name = "";
         for (String field = in.nextField(); field != null; field = in.nextField()) {
             String text = in.text();
-            name = field.equals(Cbor.CONSTANT_FIELD) ? text : name;
+            if (field.equals(Cbor.CONSTANT_FIELD)) {
+                name = text;
+            } else if (!field.equals(Cbor.TYPE_FIELD)) {
+                throw RecordShape.noComponent(type, field);
+            }
         }
         return constant(name);
     }

@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import org.jspecify.annotations.Nullable;
 
 /** Method handles of one type, so that a call needs no reflection and wraps no exception. */
@@ -27,6 +28,9 @@ final class Invokers {
             };
         } catch (IllegalAccessException error) {
             throw ValueException.unsupported(executable + " cannot be reached");
+        }
+        if (Modifier.isStatic(executable.getModifiers())) {
+            direct = MethodHandles.dropArguments(direct, 0, Object.class);
         }
         return direct.asType(direct.type().generic()).asSpreader(Object[].class, executable.getParameterCount());
     }

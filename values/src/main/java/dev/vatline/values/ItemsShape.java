@@ -8,11 +8,14 @@ import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A list, set, queue or array. What is read can be changed, and keeps the order in which it was written.
+ * A list, set, queue or array. What is read can be changed, and keeps its order. A set stays a set, and a sorted one
+ * stays sorted, if the declared class allows that.
  *
  * @param type the declared class
  */
@@ -32,12 +35,17 @@ public record ItemsShape(Class<?> type, Shape item) implements Shape {
     @Override
     public Object read(ValueReader in) {
         in.startList();
+        int tag = in.cbor().tag();
         List<@Nullable Object> items = new ArrayList<>();
         while (in.nextItem()) {
             items.add(in.value(item));
         }
         try {
-            return collect(items);
+            Object collection = collect(items, tag);
+            if (collection instanceof Set<?> set && set.size() < items.size()) {
+                throw ValueException.wrongType("a " + describe() + " has an item twice");
+            }
+            return collection;
         } catch (NullPointerException | ClassCastException error) {
             throw ValueException.wrongType("an item cannot be kept in a " + describe());
         }
@@ -45,7 +53,7 @@ public record ItemsShape(Class<?> type, Shape item) implements Shape {
 
     @Override
     public Object ofAbsent() {
-        return collect(new ArrayList<>());
+        return collect(new ArrayList<>(), 0);
     }
 
     @Override
@@ -54,21 +62,25 @@ public record ItemsShape(Class<?> type, Shape item) implements Shape {
     }
 
     @SuppressWarnings({"rawtypes", "unchecked", "JdkObsolete"})
-    private Object collect(List<@Nullable Object> items) {
-        if (type.isInstance(items)) {
+    private Object collect(List<@Nullable Object> items, int tag) {
+        if (type.isInstance(items) && (tag == 0 || List.class.isAssignableFrom(type))) {
             return items;
-        } else if (type.isAssignableFrom(LinkedHashSet.class)) {
-            return new LinkedHashSet<>(items);
-        } else if (type.isAssignableFrom(TreeSet.class)) {
-            return new TreeSet<>(items);
-        } else if (type.isAssignableFrom(ArrayDeque.class)) {
-            return new ArrayDeque<>(items);
-        } else if (type.isAssignableFrom(LinkedList.class)) {
-            return new LinkedList<>(items);
-        } else if (type == EnumSet.class) {
+        } else if (type == EnumSet.class
+                || (tag == Cbor.BY_ENUM_TAG && item instanceof EnumShape && type.isAssignableFrom(EnumSet.class))) {
             Collection<@Nullable Object> set = EnumSet.noneOf((Class) ((EnumShape) item).type());
             set.addAll(items);
             return set;
+        } else if (SortedSet.class.isAssignableFrom(type)
+                || (tag == Cbor.SORTED_TAG && item.hasNaturalOrder() && type.isAssignableFrom(TreeSet.class))) {
+            return new TreeSet<>(items);
+        } else if (type.isAssignableFrom(LinkedHashSet.class)) {
+            return new LinkedHashSet<>(items);
+        } else if (type.isAssignableFrom(ArrayDeque.class) && !items.contains(null)) {
+            return new ArrayDeque<>(items);
+        } else if (type.isAssignableFrom(LinkedList.class)) {
+            return new LinkedList<>(items);
+        } else if (!type.isArray()) {
+            throw ValueException.wrongType("a " + describe() + " cannot hold null");
         }
         Object array = Array.newInstance(type.componentType(), items.size());
         for (int i = 0; i < items.size(); i++) {

@@ -22,24 +22,20 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
 
     @Override
     public Object read(ValueReader in) {
-        Map<@Nullable Object, @Nullable Object> map = ofAbsent();
+        Map<@Nullable Object, @Nullable Object> map = empty(in.cbor().tag());
         if (in.token() == Token.FIELDS) {
             for (String name = in.nextField(); name != null; name = in.nextField()) {
                 if (key != Scalar.STRING && key != Scalar.ANY) {
                     throw ValueException.wrongType("expected " + describe() + " as a list of [key, value] pairs");
                 }
-                map.put(name, in.value(value));
+                add(map, name, in.value(value));
             }
             return map;
         }
         in.expect(Token.LIST, "a map");
         while (in.nextItem()) {
             in.startList();
-            Object entryKey = in.nextValue(key);
-            if ((sorted() || type == EnumMap.class) && !(entryKey instanceof Comparable)) {
-                throw ValueException.wrongType("a key of a sorted map cannot be compared");
-            }
-            map.put(entryKey, in.nextValue(value));
+            add(map, in.nextValue(key), in.nextValue(value));
             if (in.nextItem()) {
                 throw ValueException.wrongType("a map's entry has more than a key and a value");
             }
@@ -48,12 +44,31 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
     }
 
     @Override
+    public Object ofAbsent() {
+        return empty(0);
+    }
+
     @SuppressWarnings({"rawtypes", "unchecked"})
-    public Map<@Nullable Object, @Nullable Object> ofAbsent() {
-        if (type == EnumMap.class) {
+    private Map<@Nullable Object, @Nullable Object> empty(int tag) {
+        if (type == EnumMap.class
+                || (tag == Cbor.BY_ENUM_TAG && key instanceof EnumShape && type.isAssignableFrom(EnumMap.class))) {
             return new EnumMap(((EnumShape) key).type());
         }
-        return sorted() ? new TreeMap<>() : new LinkedHashMap<>();
+        boolean sorts =
+                sorted() || (tag == Cbor.SORTED_TAG && key.hasNaturalOrder() && type.isAssignableFrom(TreeMap.class));
+        return sorts ? new TreeMap<>() : new LinkedHashMap<>();
+    }
+
+    private static void add(Map<@Nullable Object, @Nullable Object> map, @Nullable Object key, @Nullable Object value) {
+        int before = map.size();
+        try {
+            map.put(key, value);
+        } catch (NullPointerException | ClassCastException error) {
+            throw ValueException.wrongType("a key of a sorted map cannot be compared");
+        }
+        if (map.size() == before) {
+            throw ValueException.wrongType("a map has the key " + Values.quote(String.valueOf(key)) + " twice");
+        }
     }
 
     @Override

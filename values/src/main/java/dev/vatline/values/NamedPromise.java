@@ -56,7 +56,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
                     switch (outcome()) {
                         case null -> throw new IllegalStateException(this + " has not settled: wait for it first");
                         case Outcome.Failure failure -> throw Outcomes.toFailure(failure);
-                        case Outcome.Data(Value data) -> Values.decode(data, value, handle.scope());
+                        case Outcome.Data(Value data) -> decode(data);
                         case Outcome.Reference(long name) ->
                             reference(handle.scope().handle(name));
                     };
@@ -87,7 +87,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
                 default -> value.describe() + " " + handle.show();
             };
         }
-        RemoteMethod remote = RemoteType.of(((Shape.RemoteOf) value).type()).method(method);
+        RemoteMethod remote = ((Shape.RemoteOf) value).methods().method(method);
         Handle result = send(handle, remote.name(), list, remote.hasResult());
         return result == null ? null : remote.result(result);
     }
@@ -110,6 +110,14 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         return "promise " + handle.show();
     }
 
+    private @Nullable Object decode(Value data) {
+        try {
+            return Values.decode(data, value, handle.scope());
+        } catch (RuntimeException error) {
+            throw handle.scope().unreadable(error);
+        }
+    }
+
     private @Nullable Outcome outcome() {
         return Names.isPromise(handle.name()) ? handle.scope().outcome(handle) : new Outcome.Reference(handle.name());
     }
@@ -122,6 +130,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         } else if (value == Scalar.VOID) {
             return null;
         }
-        throw ValueException.wrongType("expected " + value.describe() + ", but got a reference");
+        throw handle.scope()
+                .unreadable(ValueException.wrongType("expected " + value.describe() + ", but got a reference"));
     }
 }

@@ -4,6 +4,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.api.spi.Ready;
 import dev.vatline.wire.Outcome;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** Turns results and errors into the kernel's outcomes, and back. */
@@ -61,7 +62,9 @@ public final class Outcomes {
         return new Failure(certainty, failure.type(), failure.message(), failure.origin());
     }
 
+    /** Text for people. Half of a surrogate pair becomes a question mark, so that a failure can always be saved. */
     public static String shorten(String text, int chars) {
-        return text.length() <= chars ? text : text.substring(0, chars) + "...";
+        String start = text.length() <= chars ? text : text.substring(0, chars) + "...";
+        return new String(start.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
     }
 }

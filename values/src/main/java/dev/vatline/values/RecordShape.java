@@ -5,9 +5,13 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A record, read by its components' names. Unknown ones are skipped, and missing ones are empty, zero or null. */
+/**
+ * A record, read by its components' names. One that was spelt out as a map, as JSON is, must have exactly these, apart
+ * from optional ones. One that a class wrote may be from another version, so missing components are empty or zero.
+ */
 public final class RecordShape implements Shape {
     private final Class<?> type;
     private final RecordType record;
@@ -15,6 +19,8 @@ public final class RecordShape implements Shape {
 
     /** Found on first use, because a record can contain its own type. Threads that race find equal lists. */
     private volatile @Nullable List<Shape> components;
+
+    private volatile @Nullable List<Migrator> migrations;
 
     RecordShape(Class<?> type, Map<Type, Shape> bindings) {
         this.type = type;
@@ -46,40 +52,117 @@ public final class RecordShape implements Shape {
         return found;
     }
 
-    @Override
-    public Object read(ValueReader in) {
-        in.expect(Token.FIELDS, "the fields of " + describe());
-        return readFields(in);
+    /** From form 1, from form 2 and so on. */
+    public List<Migrator> migrations() {
+        List<Migrator> found = migrations;
+        if (found == null) {
+            found = record.form() == 1 ? List.of() : Migrator.of(type, Map.of());
+            migrations = found;
+        }
+        return found;
     }
 
-    Object readFields(ValueReader in) {
+    @Override
+    public Object read(ValueReader in) {
+        int form = in.form();
+        if (form == record.form() || in.cbor().isCounted()) {
+            return readFields(in);
+        } else if (form > record.form()) {
+            throw Migrator.laterForm(type, form);
+        }
+        Migrator migration = migrations().get(form - 1);
+        UnknownComponents outer = in.onUnknown(UnknownComponents.REFUSE);
+        Object old = migration.earlier() instanceof RecordShape fields
+                ? fields.readFields(in)
+                : in.value(migration.earlier());
+        in.onUnknown(outer);
+        Object migrated = migration.run(null, old);
+        if (migrated == null) {
+            throw ValueException.wrongType("a migration of " + describe() + " returned null");
+        }
+        return migrated;
+    }
+
+    static ValueException noComponent(Class<?> type, String name) {
+        String known = type.isRecord() ? "; it has " + RecordType.of(type).names() : "";
+        return ValueException.wrongType(type.getSimpleName() + " has no component " + Values.quote(name) + known);
+    }
+
+    private Object readFields(ValueReader in) {
+        if (in.token() != Token.FIELDS) {
+            throw in.mismatch("the fields of " + describe());
+        }
+        boolean isSpeltOut = in.cbor().isCounted();
         List<Shape> shapes = components();
         @Nullable Object[] values = new Object[shapes.size()];
         boolean[] present = new boolean[values.length];
-        int index = -1;
-        for (String name; (name = in.nextField(record.label(index + 1))) != null; ) {
-            index = record.names().indexOf(name);
-            if (index < 0) {
-                in.skip();
-                continue;
+        List<Unknown> unknown = null;
+        Label likely = record.tag() == null ? record.label(0) : SealedShape.TYPE;
+        for (String name; (name = in.nextField(likely)) != null; ) {
+            int index = record.names().indexOf(name);
+            likely = record.label(index + 1);
+            if (index >= 0) {
+                if (present[index]) {
+                    throw ValueException.wrongType(describe() + " has the component " + Values.quote(name) + " twice");
+                }
+                values[index] = component(in, shapes.get(index), name);
+                present[index] = true;
+            } else if (name.equals(Cbor.TYPE_FIELD) && in.token() == Token.TEXT) {
+                if (isSpeltOut && !in.text().equals(record.tag())) {
+                    throw ValueException.wrongType("expected " + describe() + ", but got " + Values.quote(in.text()));
+                }
+            } else if (isSpeltOut) {
+                throw noComponent(type, name);
+            } else if (in.token() != Token.NULL) {
+                unknown = unknown == null ? new ArrayList<>() : unknown;
+                unknown.add(in.unknown(name));
             }
-            try {
-                values[index] = in.value(shapes.get(index));
-            } catch (ValueException error) {
-                throw error.in(describe() + "." + name);
-            }
-            present[index] = true;
         }
         for (int i = 0; i < values.length; i++) {
             if (!present[i]) {
+                if (!(shapes.get(i) instanceof Shape.OptionalOf)) {
+                    requireMayLack(record.names().get(i), isSpeltOut, unknown);
+                }
                 values[i] = in.absent(shapes.get(i));
             }
         }
-        return record.make(values);
+        Object made = record.make(values);
+        if (unknown != null) {
+            in.foundUnknown(made, unknown);
+        }
+        return made;
+    }
+
+    private @Nullable Object component(ValueReader in, Shape shape, String name) {
+        try {
+            return in.value(shape);
+        } catch (ValueException error) {
+            throw error.in(describe() + "." + name);
+        }
+    }
+
+    /** A component that is missing beside one that is unknown has probably been renamed, and zero would be wrong. */
+    private void requireMayLack(String name, boolean isSpeltOut, @Nullable List<Unknown> unknown) {
+        if (isSpeltOut || unknown != null) {
+            String instead = unknown == null
+                    ? ""
+                    : ", and has the unknown " + Values.quote(unknown.getFirst().name());
+            throw ValueException.wrongType(describe() + " lacks the component " + Values.quote(name) + instead);
+        }
     }
 
     @Override
     public String describe() {
         return type.getSimpleName();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof RecordShape that && type == that.type && bindings.equals(that.bindings);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(type, bindings);
     }
 }

@@ -22,11 +22,13 @@ public final class RecordType {
     private final List<String> names = new ArrayList<>();
     private final Label[] labels;
     private final Field[] fields;
+    private final int form;
     private final MethodHandle constructor;
 
     private RecordType(Class<?> type) {
         this.type = type;
         this.tag = SealedShape.tagOf(type);
+        this.form = Migrator.methodsOf(type).size() + 1;
         RecordComponent[] components = type.getRecordComponents();
         labels = new Label[components.length];
         fields = new Field[components.length];
@@ -58,6 +60,17 @@ public final class RecordType {
         return names;
     }
 
+    /** Its {@linkplain dev.vatline.api.Migration form}. */
+    int form() {
+        return form;
+    }
+
+    /** The name that it has as a case of a sealed interface. */
+    @Nullable
+    String tag() {
+        return tag;
+    }
+
     /** Null past the last component. */
     @Nullable
     Label label(int index) {
@@ -80,13 +93,16 @@ public final class RecordType {
         }
     }
 
-    void write(Object record, ValueWriter out) {
-        out.startFields();
+    void write(Object record, List<Unknown> unknown, ValueWriter out) {
+        out.startFields(form);
         if (tag != null) {
-            out.field(Cbor.TYPE_FIELD, tag);
+            out.field(SealedShape.TYPE, tag);
         }
         for (int i = 0; i < fields.length; i++) {
             out.field(labels[i], component(record, i));
+        }
+        for (int i = 0; i < unknown.size(); i++) {
+            out.field(unknown.get(i));
         }
         out.endFields();
     }

@@ -74,9 +74,10 @@ public final class RemoteMethod {
         };
     }
 
-    /** Reads the rest of a list as the arguments. Optional ones at the end may be left out. */
+    /** Reads the rest of a list as the arguments. At the end, optional ones may be left out, and nulls are ignored. */
     public @Nullable Object[] readArguments(ValueReader in) {
         @Nullable Object[] arguments = new Object[parameters.size()];
+        in.onUnknown(UnknownComponents.REFUSE);
         boolean more = in.nextItem();
         for (int i = 0; i < arguments.length; i++) {
             Shape shape = parameters.get(i);
@@ -90,10 +91,23 @@ public final class RemoteMethod {
             }
             more = more && in.nextItem();
         }
-        if (more) {
-            throw wrongCount("more");
+        for (; more; more = in.nextItem()) {
+            if (in.token() != Token.NULL) {
+                throw wrongCount("more");
+            }
         }
         return arguments;
+    }
+
+    /** Throws a {@link ValueException} unless these arguments, once written, would be read back the same. */
+    public void requireRoundTrip(List<?> arguments) {
+        for (int i = 0; i < arguments.size(); i++) {
+            try {
+                RoundTrip.require(arguments.get(i), parameters.get(i));
+            } catch (ValueException error) {
+                throw error.in("argument " + (i + 1) + " of " + label);
+            }
+        }
     }
 
     /** Runs it, and throws what it throws. A constructor has no receiver. */

@@ -5,7 +5,6 @@ import dev.vatline.wire.Value;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of an interface that is called by message: a remote one, or an object's steps. */
@@ -26,7 +26,29 @@ public final class RemoteType {
     private static final ClassValue<RemoteType> TYPES = new ClassValue<>() {
         @Override
         protected RemoteType computeValue(Class<?> type) {
-            return new RemoteType(type);
+            return new RemoteType(type, Shapes.bind(type, List.of()));
+        }
+    };
+
+    /** For each generic interface, by what its type variables are. */
+    private static final ClassValue<Map<Map<Type, Shape>, RemoteType>> GENERIC_TYPES = new ClassValue<>() {
+        @Override
+        protected Map<Map<Type, Shape>, RemoteType> computeValue(Class<?> type) {
+            return new ConcurrentHashMap<>();
+        }
+    };
+
+    private static final ClassValue<RemoteType> EXPORTED = new ClassValue<>() {
+        @Override
+        protected RemoteType computeValue(Class<?> implementation) {
+            List<Class<?>> choices = implementedBy(implementation);
+            if (choices.size() != 1) {
+                String problem = choices.isEmpty()
+                        ? " implements no interface that extends Remote"
+                        : " implements several remote interfaces: choose one with export(type, object)";
+                throw ValueException.unsupported(implementation.getSimpleName() + problem);
+            }
+            return of(choices.getFirst(), implementation);
         }
     };
 
@@ -48,11 +70,10 @@ public final class RemoteType {
     private final Map<String, RemoteMethod> bySavedName = new HashMap<>();
     private final Map<String, RemoteMethod> byJavaName = new HashMap<>();
 
-    private RemoteType(Class<?> type) {
+    private RemoteType(Class<?> type, Map<Type, Shape> arguments) {
         this.type = type;
         this.interfaces = new Class<?>[] {type};
-        Map<Type, Shape> bindings = new HashMap<>();
-        bindParents(type, bindings);
+        Map<Type, Shape> bindings = Shapes.inherited(type, arguments);
         Map<String, Method> seen = new HashMap<>();
         for (Method method : type.getMethods()) {
             if (Modifier.isStatic(method.getModifiers()) || method.isSynthetic()) {
@@ -76,16 +97,27 @@ public final class RemoteType {
         return TYPES.get(type);
     }
 
+    /** An interface with the type arguments that a class gives it. */
+    public static RemoteType of(Class<?> type, Class<?> implementation) {
+        List<Type> variables = List.of(type.getTypeParameters());
+        if (variables.isEmpty()) {
+            return of(type);
+        }
+        Map<Type, Shape> arguments = Shapes.inherited(implementation, Map.of());
+        arguments.keySet().retainAll(variables);
+        return of(type, arguments);
+    }
+
+    /** With no arguments, as for a class literal, type variables stand for plain data. */
+    static RemoteType of(Class<?> type, Map<Type, Shape> arguments) {
+        return arguments.isEmpty()
+                ? of(type)
+                : GENERIC_TYPES.get(type).computeIfAbsent(arguments, _ -> new RemoteType(type, arguments));
+    }
+
     /** The one remote interface of a class. */
     public static RemoteType exportedBy(Class<?> implementation) {
-        List<Class<?>> choices = implementedBy(implementation);
-        if (choices.size() != 1) {
-            String problem = choices.isEmpty()
-                    ? " implements no interface that extends Remote"
-                    : " implements several remote interfaces: choose one with export(type, object)";
-            throw ValueException.unsupported(implementation.getSimpleName() + problem);
-        }
-        return of(choices.getFirst());
+        return EXPORTED.get(implementation);
     }
 
     /** A class's remote interfaces, without those that another of them extends. */
@@ -143,21 +175,6 @@ public final class RemoteType {
             return Outcomes.of(call.method().invoke(target, call.arguments()), scope);
         } catch (Throwable error) {
             return Outcomes.threw(error, scope.origin() + ", " + call.method().label());
-        }
-    }
-
-    private static void bindParents(Class<?> type, Map<Type, Shape> bindings) {
-        for (Type parent : type.getGenericInterfaces()) {
-            if (parent instanceof ParameterizedType generic) {
-                Class<?> raw = (Class<?>) generic.getRawType();
-                List<Shape> arguments = Arrays.stream(generic.getActualTypeArguments())
-                        .map(argument -> Shapes.resolve(argument, bindings))
-                        .toList();
-                bindings.putAll(Shapes.bind(raw, arguments));
-                bindParents(raw, bindings);
-            } else {
-                bindParents((Class<?>) parent, bindings);
-            }
         }
     }
 }

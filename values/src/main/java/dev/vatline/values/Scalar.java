@@ -21,13 +21,14 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.Base64;
+import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The shapes that have no parts. Times and UUIDs are written in their standard text forms. */
+/** The shapes that have no parts. Times, currencies and UUIDs are written in their standard text forms. */
 public enum Scalar implements Shape {
     BOOLEAN(Boolean.class),
     BYTE(Byte.class),
@@ -42,6 +43,7 @@ public enum Scalar implements Shape {
     STRING(String.class),
     BYTES(byte[].class),
     UNIQUE_ID(UUID.class),
+    CURRENCY(Currency.class),
     INSTANT(Instant.class),
     DURATION(Duration.class),
     PERIOD(Period.class),
@@ -91,9 +93,9 @@ public enum Scalar implements Shape {
                 in.expect(Token.WHOLE, "a whole number");
                 yield in.cbor().bigInteger();
             }
-            case BIG_DECIMAL -> decimal(number(in));
-            case FLOAT -> Float.valueOf(number(in).floatValue());
-            case DOUBLE -> Double.valueOf(number(in).doubleValue());
+            case BIG_DECIMAL -> Numbers.decimal(in);
+            case FLOAT -> Numbers.asFloat(in);
+            case DOUBLE -> Numbers.asDouble(in);
             case STRING -> in.text();
             case BYTES -> bytes(in);
             case FAILURE ->
@@ -116,7 +118,8 @@ public enum Scalar implements Shape {
             }
             return switch (this) {
                 case CHAR -> text.charAt(0);
-                case UNIQUE_ID -> UUID.fromString(text);
+                case UNIQUE_ID -> uniqueId(text);
+                case CURRENCY -> Currency.getInstance(text);
                 case INSTANT -> Instant.parse(text);
                 case DURATION -> Duration.parse(text);
                 case PERIOD -> Period.parse(text);
@@ -169,20 +172,13 @@ public enum Scalar implements Shape {
         return ValueException.wrongType("the number does not fit in " + describe());
     }
 
-    private static Number number(ValueReader in) {
-        if (in.token() != Token.WHOLE) {
-            in.expect(Token.FRACTION, "a number");
+    /** The JDK would also take "1-2-3-4-5", and cut a group that is too long. */
+    private static UUID uniqueId(String text) {
+        UUID id = UUID.fromString(text);
+        if (!id.toString().equalsIgnoreCase(text)) {
+            throw new IllegalArgumentException("not the standard form");
         }
-        return in.cbor().number();
-    }
-
-    private static BigDecimal decimal(Number number) {
-        return switch (number) {
-            case BigDecimal decimal -> decimal;
-            case BigInteger whole -> new BigDecimal(whole);
-            case Long whole -> BigDecimal.valueOf(whole);
-            default -> throw ValueException.wrongType("expected an exact decimal, but got a floating-point number");
-        };
+        return id;
     }
 
     private static byte[] bytes(ValueReader in) {
@@ -206,7 +202,7 @@ public enum Scalar implements Shape {
         return switch (in.token()) {
             case NULL, SETTLED_NULL -> Promise.done();
             case BOOLEAN -> BOOLEAN.read(in);
-            case WHOLE, FRACTION -> number(in);
+            case WHOLE, FRACTION -> Numbers.number(in);
             case TEXT -> in.text();
             case LIST -> new ItemsShape(List.class, ANY).read(in);
             case FIELDS -> new MapShape(Map.class, STRING, ANY).read(in);

@@ -41,4 +41,9 @@ public interface Scope {
 
     /** The origin of a failure that starts here. */
     String origin();
+
+    /** What to throw when a promise's value cannot be read as its declared type. */
+    default RuntimeException unreadable(RuntimeException error) {
+        return error;
+    }
 }

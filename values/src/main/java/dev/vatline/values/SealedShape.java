@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param cases by that name
  */
 public record SealedShape(Class<?> type, Map<String, Shape> cases) implements Shape {
+    static final Label TYPE = new Label(Cbor.TYPE_FIELD);
+
     static SealedShape of(Class<?> type, Map<Type, Shape> bindings) {
         SealedShape shape = new SealedShape(type, new LinkedHashMap<>());
         shape.addCases(type, bindings, new HashSet<>());
@@ -66,14 +68,18 @@ public record SealedShape(Class<?> type, Map<String, Shape> cases) implements Sh
     @Override
     public Object read(ValueReader in) {
         in.expect(Token.FIELDS, "the fields of " + describe());
-        Shape shape = Cbor.TYPE_FIELD.equals(in.nextField()) ? cases.get(in.text()) : null;
-        return switch (shape) {
-            case RecordShape record -> record.readFields(in);
-            case EnumShape constants -> constants.readFields(in);
-            case null, default ->
-                throw ValueException.wrongType("the first field of " + describe() + " must be " + Cbor.TYPE_FIELD
-                        + ", with one of " + cases.keySet());
-        };
+        Shape shape = caseAt(in);
+        if (shape == null) {
+            throw ValueException.wrongType(
+                    describe() + " needs the field " + Cbor.TYPE_FIELD + ", with one of " + cases.keySet());
+        }
+        return Objects.requireNonNull(shape.read(in));
+    }
+
+    /** The case that the current item names, wherever among its fields. */
+    @Nullable
+    Shape caseAt(ValueReader in) {
+        return in.token() == Token.FIELDS ? cases.get(in.cbor().findText(TYPE)) : null;
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.vatline.values;
 import dev.vatline.api.Remote;
 import dev.vatline.api.spi.Ready;
 import dev.vatline.base.Names;
+import java.lang.reflect.Type;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,16 @@ public sealed interface Shape
 
     /** The type as a program declares it. */
     String describe();
+
+    /** Whether what is read as this shape can be sorted with no comparator. */
+    default boolean hasNaturalOrder() {
+        return switch (this) {
+            case Scalar scalar -> Comparable.class.isAssignableFrom(scalar.type());
+            case RecordShape record -> Comparable.class.isAssignableFrom(record.type());
+            case SealedShape sealed -> Comparable.class.isAssignableFrom(sealed.type());
+            default -> this instanceof EnumShape;
+        };
+    }
 
     /** What a null is read as. */
     default @Nullable Object ofNull() {
@@ -77,8 +89,20 @@ public sealed interface Shape
         }
     }
 
-    /** A reference to an object, or a promise for one. */
-    record RemoteOf(Class<?> type) implements Shape {
+    /**
+     * A reference to an object, or a promise for one.
+     *
+     * @param bindings what the interface's type variables are
+     */
+    record RemoteOf(Class<?> type, Map<Type, Shape> bindings) implements Shape {
+        RemoteOf(Class<?> type) {
+            this(type, Map.of());
+        }
+
+        RemoteType methods() {
+            return RemoteType.of(type, bindings);
+        }
+
         @Override
         public Object read(ValueReader in) {
             if (!in.isReference() || Names.kind(in.name()) == Names.Kind.RESOLVER) {
@@ -87,10 +111,10 @@ public sealed interface Shape
             return proxy(in.handle());
         }
 
-        Object proxy(Handle handle) {
+        public Object proxy(Handle handle) {
             return type == Remote.class
                     ? new NamedPromise<>(handle, this)
-                    : RemoteType.of(type).proxy(new NamedPromise<>(handle, this));
+                    : methods().proxy(new NamedPromise<>(handle, this));
         }
 
         @Override

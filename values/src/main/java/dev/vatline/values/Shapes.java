@@ -6,9 +6,12 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
+import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
 import java.lang.reflect.WildcardType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,10 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Finds the shape of a declared type, or says why it is not a value. */
 public final class Shapes {
     private static final Map<Class<?>, Shape> FIXED = fixed();
+    private static final int MAX_SELF_NESTING = 5;
 
     private static final ClassValue<Shape> OF_CLASS = new ClassValue<>() {
         @Override
@@ -36,33 +42,98 @@ public final class Shapes {
         return of(type, Map.of());
     }
 
-    static Shape of(Type type, Map<Type, Shape> bindings) {
+    /** As above, for a type that mentions type variables. */
+    public static Shape of(Type type, Map<Type, Shape> bindings) {
         Shape shape = resolve(type, bindings);
-        checkParts(shape, new HashSet<>());
+        check(shape);
         return shape;
+    }
+
+    /** Throws a {@link ValueException} if any part of a shape is not a value. */
+    public static void check(Shape shape) {
+        var _ = anyPart(shape, _ -> false);
+    }
+
+    /** Whether a shape, or any that is inside it, passes a test. */
+    public static boolean anyPart(Shape shape, Predicate<Shape> test) {
+        return anyPart(shape, test, new HashSet<>(), new ArrayList<>());
+    }
+
+    /**
+     * Whether a record or a sealed interface adds nothing to those that enclose it. A type such as {@code
+     * Nest<T>(Nest<List<T>> next)} never repeats, so it is cut off.
+     */
+    public static boolean repeats(Shape outer, Shape inner, List<Shape> enclosing) {
+        return outer.equals(inner)
+                || (isSameClass(outer, inner)
+                        && enclosing.stream()
+                                        .filter(other -> isSameClass(other, inner))
+                                        .count()
+                                > MAX_SELF_NESTING);
+    }
+
+    private static boolean isSameClass(Shape one, Shape other) {
+        return one instanceof RecordShape record && other instanceof RecordShape that && record.type() == that.type();
     }
 
     static Shape resolve(Type type, Map<Type, Shape> bindings) {
         return switch (type) {
             case Class<?> plain -> FIXED.containsKey(plain) ? FIXED.get(plain) : OF_CLASS.get(plain);
             case ParameterizedType generic
-            when isRemote((Class<?>) generic.getRawType()) -> new Shape.RemoteOf((Class<?>) generic.getRawType());
+            when isRemote((Class<?>) generic.getRawType()) ->
+                new Shape.RemoteOf((Class<?>) generic.getRawType(), argumentsOf(generic, bindings));
             case ParameterizedType generic ->
                 resolve(
                         (Class<?>) generic.getRawType(),
                         Arrays.stream(generic.getActualTypeArguments())
                                 .map(argument -> resolve(argument, bindings))
                                 .toList());
+            case GenericArrayType array ->
+                new ItemsShape(erasure(array), resolve(array.getGenericComponentType(), bindings));
             case WildcardType wildcard -> resolve(wildcard.getUpperBounds()[0], bindings);
             default -> {
                 Shape bound = bindings.get(type);
                 if (bound == null) {
-                    throw ValueException.unsupported(
-                            "the type " + type.getTypeName() + " is not known at run time: declare a concrete one");
+                    throw ValueException.unsupported("the type " + type.getTypeName()
+                            + " is not known at run time, or is not a value: declare a concrete one");
                 }
                 yield bound;
             }
         };
+    }
+
+    /** What the type variables of all a type's ancestors are, added to what its own are. */
+    public static Map<Type, Shape> inherited(Class<?> type, Map<Type, Shape> own) {
+        Map<Type, Shape> bindings = new HashMap<>(own);
+        Stream.concat(Stream.ofNullable(type.getGenericSuperclass()), Arrays.stream(type.getGenericInterfaces()))
+                .forEach(parent -> bindings.putAll(inherited(
+                        erasure(parent),
+                        parent instanceof ParameterizedType generic ? argumentsOf(generic, own) : Map.of())));
+        return bindings;
+    }
+
+    public static Class<?> erasure(Type type) {
+        return switch (type) {
+            case ParameterizedType generic -> (Class<?>) generic.getRawType();
+            case GenericArrayType array ->
+                erasure(array.getGenericComponentType()).arrayType();
+            case TypeVariable<?> variable -> erasure(variable.getBounds()[0]);
+            default -> (Class<?>) type;
+        };
+    }
+
+    /** An argument that is not a value is left out, which is a fault only if a field or a method uses it. */
+    private static Map<Type, Shape> argumentsOf(ParameterizedType generic, Map<Type, Shape> bindings) {
+        Map<Type, Shape> arguments = new HashMap<>();
+        Type[] variables = erasure(generic).getTypeParameters();
+        for (int i = 0; i < variables.length; i++) {
+            try {
+                arguments.put(variables[i], resolve(generic.getActualTypeArguments()[i], bindings));
+            } catch (ValueException _) {
+                arguments.remove(variables[i]);
+            }
+        }
+        return arguments;
     }
 
     static boolean isRemote(Class<?> type) {
@@ -120,7 +191,10 @@ public final class Shapes {
         return bindings;
     }
 
-    private static void checkParts(Shape shape, Set<Class<?>> seen) {
+    private static boolean anyPart(Shape shape, Predicate<Shape> test, Set<Shape> seen, List<Shape> enclosing) {
+        if (!seen.add(shape) || enclosing.stream().anyMatch(outer -> repeats(outer, shape, enclosing))) {
+            return false;
+        }
         Collection<Shape> parts = switch (shape) {
             case Scalar _, Shape.Primitive _, Shape.RemoteOf _, EnumShape _ -> List.of();
             case Shape.OptionalOf(Shape content) -> List.of(content);
@@ -128,10 +202,17 @@ public final class Shapes {
             case Shape.ResolverOf(Shape value) -> List.of(value);
             case ItemsShape items -> List.of(items.item());
             case MapShape map -> List.of(map.key(), map.value());
-            case RecordShape record -> seen.add(record.type()) ? record.components() : List.of();
+            case RecordShape record ->
+                Stream.concat(
+                                record.components().stream(),
+                                record.migrations().stream().map(Migrator::earlier))
+                        .toList();
             case SealedShape sealed -> sealed.cases().values();
         };
-        parts.forEach(part -> checkParts(part, seen));
+        enclosing.add(shape);
+        boolean found = test.test(shape) || parts.stream().anyMatch(part -> anyPart(part, test, seen, enclosing));
+        enclosing.removeLast();
+        return found;
     }
 
     private static Map<Class<?>, Shape> fixed() {

@@ -9,7 +9,9 @@ public final class ValueException extends IllegalArgumentException {
         UNSUPPORTED_TYPE("UnsupportedType"),
         TOO_LARGE("ValueTooLarge"),
         TOO_DEEP("ValueTooDeep"),
-        MALFORMED("MalformedValue");
+        MALFORMED("MalformedValue"),
+        UNSAVED_CHANGE("UnsavedChange"),
+        WOULD_LOSE_DATA("WouldLoseData");
 
         private final String failureType;
 

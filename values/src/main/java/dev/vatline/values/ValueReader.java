@@ -1,6 +1,8 @@
 package dev.vatline.values;
 
+import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Value;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,7 @@ public final class ValueReader {
     private final long[] references;
     private final @Nullable Scope scope;
     private int items;
+    private UnknownComponents unknown = UnknownComponents.SKIP;
 
     private ValueReader(CborReader in, long[] references, @Nullable Scope scope) {
         this.in = in;
@@ -29,6 +32,30 @@ public final class ValueReader {
     /** As above, for content that asks for no handle. */
     static <T extends @Nullable Object> T read(Value value, Function<ValueReader, T> content) {
         return read(value, null, content);
+    }
+
+    /** Sets what is done with unknown components from now on, and returns what was done before. */
+    public UnknownComponents onUnknown(UnknownComponents policy) {
+        UnknownComponents before = unknown;
+        unknown = policy;
+        return before;
+    }
+
+    void foundUnknown(Object record, List<Unknown> components) {
+        unknown.found(record, components);
+    }
+
+    /** Takes the current item as it is written. */
+    public Unknown unknown(String name) {
+        CborWriter out = new CborWriter();
+        NameIndex names = new NameIndex();
+        in.copy(out, _ -> names.add(name()));
+        return new Unknown(name, new Value(out.finish(), names.finish()));
+    }
+
+    /** The {@linkplain dev.vatline.api.Migration form} of the current item. */
+    public int form() {
+        return Math.max(1, in.tag() - Cbor.FORM_TAG);
     }
 
     /** Reads the current item. */
@@ -97,8 +124,12 @@ public final class ValueReader {
         }
     }
 
-    void skip() {
+    public void skip() {
         in.skip();
+    }
+
+    public boolean isFields() {
+        return token() == Token.FIELDS;
     }
 
     public boolean isNull() {

@@ -15,9 +15,14 @@ import java.time.temporal.TemporalAmount;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Currency;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
@@ -35,6 +40,7 @@ public final class ValueWriter {
     private final NameIndex references = new NameIndex();
     private int depth;
     private int itemCount;
+    private @Nullable KeptComponents kept;
 
     private ValueWriter(Scope scope, CborWriter out) {
         this.scope = scope;
@@ -65,8 +71,17 @@ public final class ValueWriter {
         depth--;
     }
 
-    public void startFields() {
+    /** Has records written with the unknown components that they were read with. */
+    public void restore(KeptComponents components) {
+        kept = components.isEmpty() ? null : components;
+    }
+
+    /** Starts the fields of a record or an object. */
+    public void startFields(int form) {
         descend();
+        if (form > 1) {
+            out.head(Cbor.TAG, Cbor.FORM_TAG + form);
+        }
         out.single(Cbor.FIELDS | Cbor.INDEFINITE);
     }
 
@@ -78,6 +93,18 @@ public final class ValueWriter {
     public void field(Label name, @Nullable Object value) {
         out.raw(name.encoded());
         value(value);
+    }
+
+    public void field(Unknown field) {
+        out.text(field.name());
+        CborReader in = new CborReader(field.value().bytes());
+        in.next();
+        in.copy(out, index -> references.add(field.value().references()[(int) index]));
+    }
+
+    /** Writes a record, followed by components that its class does not declare. */
+    public void record(Object record, List<Unknown> unknown) {
+        RecordType.of(record.getClass()).write(record, unknown, this);
     }
 
     /** Writes a string. */
@@ -108,7 +135,7 @@ public final class ValueWriter {
             case Ready.Fulfilled<?> promise -> settled(promise.value());
             case Remote remote -> reference(References.exported(remote, scope));
             case NamedResolver<?> resolver -> reference(resolver.handle());
-            case Record record -> RecordType.of(record.getClass()).write(record, this);
+            case Record record -> record(record, kept == null ? List.of() : kept.of(record));
             case Enum<?> constant -> EnumShape.of(constant.getDeclaringClass()).write(constant, this);
             case Collection<?> items -> items(items);
             case Map<?, ?> map -> entries(map);
@@ -131,7 +158,7 @@ public final class ValueWriter {
             }
             case BigInteger number -> out.number(Cbor.bounded(number));
             case Failure failure -> value(FailureValue.of(failure));
-            case TemporalAccessor _, TemporalAmount _, ZoneId _, UUID _ -> out.text(value.toString());
+            case TemporalAccessor _, TemporalAmount _, ZoneId _, UUID _, Currency _ -> out.text(value.toString());
             default -> {
                 if (!value.getClass().isArray()) {
                     throw Shapes.notAValue(value.getClass());
@@ -159,6 +186,9 @@ public final class ValueWriter {
         }
         if (items instanceof SortedSet<?> sorted) {
             requireNaturalOrder(sorted.comparator());
+            out.head(Cbor.TAG, Cbor.SORTED_TAG);
+        } else if (items instanceof Set) {
+            out.head(Cbor.TAG, items instanceof EnumSet ? Cbor.BY_ENUM_TAG : Cbor.UNORDERED_TAG);
         }
         int unwritten = items.size();
         startList(unwritten);
@@ -170,23 +200,27 @@ public final class ValueWriter {
     }
 
     private void entries(Map<?, ?> map) {
-        if (map instanceof SortedMap<?, ?> sorted) {
-            requireNaturalOrder(sorted.comparator());
-        }
         boolean byName = true;
         for (Object key : map.keySet()) {
             byName &= key instanceof String;
         }
-        if (byName) {
-            startFields();
-            map.forEach((key, value) -> field((String) key, value));
-            endFields();
-            return;
+        if (map instanceof SortedMap<?, ?> sorted) {
+            requireNaturalOrder(sorted.comparator());
+            out.head(Cbor.TAG, Cbor.SORTED_TAG);
+        } else if (map instanceof EnumMap) {
+            out.head(Cbor.TAG, Cbor.BY_ENUM_TAG);
+        } else if (!byName) {
+            out.head(Cbor.TAG, Cbor.UNORDERED_TAG);
         }
         int unwritten = map.size();
-        startList(unwritten);
+        descend();
+        out.head(byName ? Cbor.FIELDS : Cbor.LIST, unwritten);
         for (Map.Entry<?, ?> entry : map.entrySet()) {
-            items(Arrays.asList(entry.getKey(), entry.getValue()));
+            if (byName) {
+                field((String) entry.getKey(), entry.getValue());
+            } else {
+                items(Arrays.asList(entry.getKey(), entry.getValue()));
+            }
             unwritten--;
         }
         endList(unwritten);
@@ -201,14 +235,13 @@ public final class ValueWriter {
     }
 
     private static void requireNaturalOrder(@Nullable Comparator<?> order) {
-        if (order != null) {
+        if (order != null && !order.equals(Comparator.naturalOrder())) {
             throw ValueException.unsupported("a sorted set or map with a comparator is not a value: copy it to a list");
         }
     }
 
     private void reference(Handle handle) {
-        out.head(Cbor.TAG, Cbor.REFERENCE_TAG);
-        out.number(references.add(scope.mention(handle)));
+        out.reference(references.add(scope.mention(handle)));
     }
 
     private void count() {

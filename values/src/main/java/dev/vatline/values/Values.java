@@ -25,6 +25,14 @@ public final class Values {
         return value.bytes().length == 0 ? shape.ofNull() : ValueReader.read(value, scope, in -> in.value(shape));
     }
 
+    /** As above, for saved state. */
+    public static @Nullable Object decode(Value value, Shape shape, Scope scope, KeptComponents kept) {
+        return ValueReader.read(value, scope, in -> {
+            in.onUnknown(kept);
+            return in.value(shape);
+        });
+    }
+
     /** A message: a list of the method's name and its arguments. */
     public static Value message(String method, List<?> arguments, Scope scope) {
         return ValueWriter.write(scope, out -> {

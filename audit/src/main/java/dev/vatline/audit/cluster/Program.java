@@ -36,7 +36,8 @@ public final class Program {
         if (history.getLast() == Phase.FIRST) {
             Path second = secondJar();
             history.add(Phase.UPGRADING);
-            cluster.launcher.run("upgrade", second, "--name", NAME, "--timeout", Waiting.PATIENCE.toSeconds());
+            cluster.launcher.run(
+                    "upgrade", second, "--name", NAME, "--allow-removals", "--timeout", Waiting.PATIENCE.toSeconds());
             history.add(Phase.SECOND);
         } else {
             history.add(Phase.ROLLING_BACK);

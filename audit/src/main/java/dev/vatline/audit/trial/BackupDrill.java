@@ -141,7 +141,8 @@ public final class BackupDrill {
         // The cut may have fallen in the middle of an upgrade or a rollback, which must not block the next.
         Launcher.Reply upgrade = Waiting.poll(
                 1000,
-                () -> restored.launcher.ask("upgrade", stage.program.secondJar(), "--name", Program.NAME),
+                () -> restored.launcher.ask(
+                        "upgrade", stage.program.secondJar(), "--name", Program.NAME, "--allow-removals"),
                 reply -> reply.exitCode() == 0);
         stage.expect(Claim.BACKUP_CUT, "the exit code of an upgrade: " + upgrade, 0, upgrade.exitCode());
         return restored;

@@ -40,16 +40,20 @@ public final class UpgradeTrial {
         return () -> new UpgradeEvidence(laps, stage.await(first.read()), stage.await(second.read()));
     }
 
-    /** An object of a class that the second version added is called after a rollback, and after a fault. */
+    /** An object of a class that the second version added is called after a rollback. Its calls wait, through a fault, for that version. */
     public static void outliveRollback(Stage stage, Random random, Runnable fault) {
         stage.program.upgrade();
         Counter counter =
                 stage.create(stage.newName(), Counter.class, Blueprint.of(AddedCounter.class), stage.anyKernel(random));
         List<Integer> counts = new ArrayList<>(List.of(stage.await(counter.next())));
         stage.program.change();
-        counts.add(stage.await(counter.next()));
+        Promise<Integer> beforeFault = counter.next();
         fault.run();
-        counts.add(stage.await(counter.next()));
+        Promise<Integer> afterFault = counter.next();
+        stage.expect(Claim.UPGRADE_STATE, "whether a version ran after its rollback", false, beforeFault.isSettled());
+        stage.program.upgrade();
+        counts.add(stage.await(beforeFault));
+        counts.add(stage.await(afterFault));
         stage.expect(Claim.UPGRADE_STATE, "the counts of an added class", List.of(1, 2, 3), counts);
     }
 

@@ -14,6 +14,11 @@ import java.util.stream.Stream;
 public record Installation(String current, Optional<String> staged, List<String> earlier, List<String> reach) {
     private static final int EARLIER_VERSIONS = 16;
 
+    /** Whether a saved record may have a component that the running version does not declare. */
+    boolean mayMeetUnknown() {
+        return staged.isPresent() || !earlier.isEmpty();
+    }
+
     /** This, remembering the versions that ran before it. */
     Installation following(Installation before) {
         List<String> ran = Stream.concat(Stream.of(before.current), before.earlier.stream())

@@ -21,12 +21,11 @@ import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 
-/** Runs the turns of one open kernel: finds each vat's code, and falls back on another version when it must. */
+/** Runs the turns of one open kernel: finds each vat's code, which is its program's current or staged version. */
 public final class KernelPrograms implements Programs {
     /** A program as this kernel has it. */
     private record Installed(Installation installation, LoadedProgram current) {}
@@ -103,26 +102,23 @@ public final class KernelPrograms implements Programs {
 
     private Turn runDeployed(Delivery delivery) {
         Installed program = installed(delivery);
-        TurnRunner first = new TurnRunner(new TurnScope(delivery), program.current());
+        Installation installation = program.installation();
+        TurnRunner first = runner(delivery, installation, program.current());
         Turn turn = first.run(directories);
-        if (first.progress() == TurnRunner.Progress.STARTED) {
+        if (first.progress() == TurnRunner.Progress.STARTED
+                || installation.staged().isEmpty()) {
             return turn;
         }
-        // A kernel that has switched may call a method that only the staged version has. After a rollback, or an
-        // upgrade that removed something, saved state may need the version that wrote it.
-        List<String> others = new ArrayList<>();
-        program.installation().staged().ifPresent(others::add);
-        if (first.progress() == TurnRunner.Progress.STATE_UNREADABLE) {
-            others.addAll(program.installation().earlier());
-        }
-        for (String digest : others) {
-            TurnRunner other = new TurnRunner(new TurnScope(delivery), load(digest, delivery));
-            Turn attempt = other.run(directories);
-            if (other.progress() == TurnRunner.Progress.STARTED) {
-                return attempt;
-            }
-        }
-        return turn;
+        // A kernel that has switched may call a method that only the staged version has, which then saves in its own
+        // way.
+        TurnRunner next =
+                runner(delivery, installation, load(installation.staged().get(), delivery));
+        Turn attempt = next.run(directories);
+        return next.progress() == TurnRunner.Progress.CALL_UNREADABLE ? turn : attempt;
+    }
+
+    private static TurnRunner runner(Delivery delivery, Installation installation, Code code) {
+        return new TurnRunner(new TurnScope(delivery).checkingOverwrites(installation.mayMeetUnknown()), code);
     }
 
     private Installed installed(Delivery delivery) {

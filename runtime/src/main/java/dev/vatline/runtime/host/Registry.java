@@ -6,6 +6,7 @@ import dev.vatline.api.Table;
 import dev.vatline.runtime.program.Declarations;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.program.ProgramCache;
+import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.vat.ObjectType;
@@ -66,7 +67,7 @@ record Registry(
         if (intent == FrontDesk.Intent.DEPLOY) {
             throw new Refusals.ProgramExists(name);
         }
-        Schema saved = Objects.requireNonNull(schemas.get(name));
+        Schema saved = saved(name, before);
         Collection<ObjectType> types = cache.get(digest, () -> jar).durableTypes();
         Upgrade upgrade = new Upgrade(saved, Schema.of(types));
         List<Upgrade.Problem> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
@@ -164,6 +165,22 @@ record Registry(
                 .toList();
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
         return hosts.at(kernel).install(name, at.digest(at.current()), staged, at.reach(), sent);
+    }
+
+    /** All that the program's versions could have saved. */
+    private Schema saved(String name, Registration at) {
+        Schema saved = Objects.requireNonNull(schemas.get(name));
+        if (saved.isExact()) {
+            return saved;
+        }
+        String newest = at.digests().getLast();
+        try {
+            return saved.madeExact(Schema.of(cache.get(newest, () -> Objects.requireNonNull(jars.get(newest)))
+                    .durableTypes()));
+        } catch (ProgramRefused _) {
+            // This release refuses what the first one ran, and an upgrade is the way out.
+            return saved;
+        }
     }
 
     private Promise<ProgramInfo> info(String name) {

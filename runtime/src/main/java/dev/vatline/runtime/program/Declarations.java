@@ -42,14 +42,16 @@ public final class Declarations {
         String owner = Places.nameOf(type.type());
         byPath.put(name, () -> places.ofClass(owner));
         type.slots()
-                .forEach((field, slot) ->
-                        add(Schema.fieldPath(name, field), owner, slot.field().getName()));
+                .forEach((field, slot) -> add(
+                        Schema.fieldPath(Schema.formPath(name, type.form()), field),
+                        owner,
+                        slot.field().getName()));
         type.tables()
                 .forEach((field, table) ->
                         add(Schema.tablePath(name, field), owner, table.field().getName()));
         type.interfaces()
                 .values()
-                .forEach(remote -> addMethods(name, Schema.Role.METHOD, owner, RemoteType.of(remote)));
+                .forEach(remote -> addMethods(name, Schema.Role.METHOD, owner, RemoteType.of(remote, type.type())));
         addMethods(name, Schema.Role.STEP, owner, type.steps());
     }
 

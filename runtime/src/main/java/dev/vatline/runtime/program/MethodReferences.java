@@ -1,9 +1,27 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.bytecode.Initializers;
 import java.lang.classfile.*;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassElement;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.MethodTransform;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.constant.*;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +48,7 @@ final class MethodReferences implements ClassTransform {
     }
 
     static ClassModel expand(ClassModel model, ClassFile files) {
-        return files.parse(files.transformClass(model, new MethodReferences(model)));
+        return files.parse(files.transformClass(Initializers.addTo(model, files), new MethodReferences(model)));
     }
 
     /** The JDK's method that an instruction makes a reference to, if it does. */

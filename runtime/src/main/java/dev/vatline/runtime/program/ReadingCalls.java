@@ -3,6 +3,7 @@ package dev.vatline.runtime.program;
 import static dev.vatline.runtime.program.Reading.RISK;
 import static java.lang.constant.ConstantDescs.CD_Object;
 
+import dev.vatline.runtime.bytecode.StackEffect;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;

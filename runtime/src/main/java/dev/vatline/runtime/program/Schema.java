@@ -1,29 +1,22 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.vat.ObjectType;
-import dev.vatline.values.EnumShape;
-import dev.vatline.values.ItemsShape;
-import dev.vatline.values.MapShape;
-import dev.vatline.values.RecordShape;
-import dev.vatline.values.RemoteType;
-import dev.vatline.values.Scalar;
-import dev.vatline.values.SealedShape;
-import dev.vatline.values.Shape;
 import java.util.Collection;
-import java.util.List;
+import java.util.EnumSet;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * Everything that a program can leave in saved state and in messages: its classes, their fields, tables, methods and
  * steps, and the parts of every type in those.
  *
- * @param parts by paths such as {@code Ledger.holds[].cents}, which are made of saved names
+ * @param parts by paths such as {@code Ledger.holds[].cents}, which are made of saved names. What is in
+ *     a later form than the first is under the form's number, as in {@code Ledger#2.amount}.
+ * @param isExact false if the first release wrote it, which left out some nested parts
  */
-public record Schema(NavigableMap<String, Part> parts) {
+public record Schema(NavigableMap<String, Part> parts, boolean isExact) {
     /** What a part is to its parent. */
     public enum Role {
         CLASS,
@@ -31,10 +24,12 @@ public record Schema(NavigableMap<String, Part> parts) {
         METHOD,
         STEP,
         ARGUMENT,
-        /** A field of an object, or a component of a record. */
         FIELD,
-        /** A field that the newest version lacks, and that saved state may still have. */
+        COMPONENT,
+        /** How the first release marked a field or a component that was removed. */
         FORMER_FIELD,
+        /** The second or a later form of a class or a record. */
+        FORM,
         TABLE,
         /** A table's key, or a component of it. */
         KEY,
@@ -44,15 +39,58 @@ public record Schema(NavigableMap<String, Part> parts) {
         CONTENT
     }
 
-    /** One part. Its type ends in a question mark if it is declared {@code Optional}. */
-    public record Part(Role role, String parent, String type) {}
+    /** A fact about a part. */
+    public enum Mark {
+        /** The newest version lacks it, and saved state may still have it. */
+        REMOVED,
+        /** What was saved without it could not be given a value for it. */
+        NEEDS_VALUE,
+        /** It is in an earlier form, which this version reads and never writes. */
+        MIGRATED
+    }
 
-    private static final int MAX_PARTS = 30_000;
+    /**
+     * One part.
+     *
+     * @param type ends in a question mark if it is declared {@code Optional}
+     * @param sameAs the part that encloses it and has the same type, if that type is recursive
+     */
+    public record Part(Role role, String parent, String type, Optional<String> sameAs, Set<Mark> marks) {
+        boolean is(Mark mark) {
+            return marks.contains(mark) || (mark == Mark.REMOVED && role == Role.FORMER_FIELD);
+        }
+
+        Part marked(Mark mark) {
+            Set<Mark> more = EnumSet.of(mark);
+            more.addAll(marks);
+            return new Part(role, parent, type, sameAs, more);
+        }
+    }
 
     public static Schema of(Collection<ObjectType> types) {
-        Schema schema = new Schema(new TreeMap<>());
-        types.forEach(schema::addClass);
-        return schema;
+        SchemaBuilder builder = new SchemaBuilder();
+        types.forEach(builder::addClass);
+        return new Schema(builder.parts(), true);
+    }
+
+    /** This, with the parts of its newest version as they are described now. */
+    public Schema madeExact(Schema newest) {
+        NavigableMap<String, Part> all = new TreeMap<>(parts);
+        all.putAll(newest.parts);
+        return new Schema(all, true);
+    }
+
+    /** Whether a saved record may have a component that the newest version does not declare. */
+    public boolean hasRemovedComponents() {
+        return parts.values().stream()
+                .anyMatch(part -> part.is(Mark.REMOVED)
+                        && (part.role() == Role.COMPONENT
+                                || part.role() == Role.FORMER_FIELD
+                                || part.role() == Role.FORM));
+    }
+
+    static String formPath(String path, int form) {
+        return form == 1 ? path : path + "#" + form;
     }
 
     static String fieldPath(String type, String field) {
@@ -65,110 +103,5 @@ public record Schema(NavigableMap<String, Part> parts) {
 
     static String methodPath(String type, Role role, String method) {
         return type + (role == Role.STEP ? "::" : ".") + method + "()";
-    }
-
-    private void addClass(ObjectType type) {
-        String name = type.savedName();
-        List<Class<?>> outermost = RemoteType.implementedBy(type.type());
-        add(
-                name,
-                Role.CLASS,
-                "",
-                outermost.size() == 1 ? "a class with one remote interface" : "a class with none or several");
-        type.slots()
-                .forEach((field, slot) -> addShape(fieldPath(name, field), Role.FIELD, name, slot.shape(), List.of()));
-        type.tables().forEach((field, table) -> {
-            String path = tablePath(name, field);
-            add(path, Role.TABLE, name, "table");
-            addShape(path + ".key", Role.KEY, path, table.keys().shape(), List.of());
-            addShape(path + ".value", Role.CONTENT, path, table.values(), List.of());
-        });
-        type.interfaces().forEach((label, remote) -> {
-            if (!outermost.equals(List.of(remote))) {
-                add(name + " as " + label, Role.INTERFACE, name, "interface");
-            }
-            addMethods(Role.METHOD, name, RemoteType.of(remote));
-        });
-        if (type.steps() != null) {
-            addMethods(Role.STEP, name, type.steps());
-        }
-    }
-
-    private void addMethods(Role role, String parent, RemoteType methods) {
-        methods.methods().forEach((name, method) -> {
-            String path = methodPath(parent, role, name);
-            add(path, role, parent, "method");
-            for (int i = 0; i < method.parameters().size(); i++) {
-                addShape(
-                        path + " argument " + (i + 1),
-                        Role.ARGUMENT,
-                        path,
-                        method.parameters().get(i),
-                        List.of());
-            }
-        });
-    }
-
-    /** {@code enclosing} has the records on the way here, so that a recursive type ends. */
-    private void addShape(String path, Role role, String parent, Shape declared, List<Class<?>> enclosing) {
-        Shape shape = declared instanceof Shape.OptionalOf(Shape content) ? content : declared;
-        add(path, role, parent, typeOf(shape) + (declared instanceof Shape.OptionalOf ? "?" : ""));
-        switch (shape) {
-            case Scalar _, Shape.Primitive _, Shape.RemoteOf _, Shape.ResolverOf _, Shape.OptionalOf _ -> {}
-            case Shape.PromiseOf(Shape value) -> addShape(path + ".get()", Role.CONTENT, path, value, enclosing);
-            case ItemsShape items -> addShape(path + "[]", Role.CONTENT, path, items.item(), enclosing);
-            case MapShape map -> {
-                addShape(path + ".key", Role.CONTENT, path, map.key(), enclosing);
-                addShape(path + ".value", Role.CONTENT, path, map.value(), enclosing);
-            }
-            case EnumShape constants ->
-                constants.constants().forEach(constant -> add(path + "=" + constant, Role.CASE, path, "constant"));
-            case SealedShape sealed -> {
-                if (!enclosing.contains(sealed.type())) {
-                    List<Class<?>> inner = within(enclosing, sealed.type());
-                    sealed.cases().forEach((name, kind) -> addShape(path + "=" + name, Role.CASE, path, kind, inner));
-                }
-            }
-            case RecordShape record -> {
-                for (int i = 0; i < record.components().size() && !enclosing.contains(record.type()); i++) {
-                    // A key is stored by position, and any other record by name.
-                    String component = record.record().names().get(i);
-                    addShape(
-                            path + "." + (role == Role.KEY ? (i + 1) + ":" : "") + component,
-                            role == Role.KEY ? Role.KEY : Role.FIELD,
-                            path,
-                            record.components().get(i),
-                            within(enclosing, record.type()));
-                }
-            }
-        }
-    }
-
-    private static List<Class<?>> within(List<Class<?>> enclosing, Class<?> type) {
-        return Stream.concat(enclosing.stream(), Stream.of(type)).toList();
-    }
-
-    private static String typeOf(Shape shape) {
-        return switch (shape) {
-            case Scalar _, Shape.Primitive _, Shape.OptionalOf _ -> shape.describe();
-            case Shape.RemoteOf _ -> "reference";
-            case Shape.PromiseOf _ -> "promise";
-            case Shape.ResolverOf _ -> "resolver";
-            case ItemsShape items ->
-                SortedSet.class.isAssignableFrom(items.type())
-                        ? "sorted set"
-                        : Set.class.isAssignableFrom(items.type()) ? "set" : "list";
-            case MapShape map -> map.sorted() ? "sorted map" : "map";
-            case EnumShape _ -> "enum";
-            case RecordShape _ -> "record";
-            case SealedShape _ -> "sealed interface";
-        };
-    }
-
-    private void add(String path, Role role, String parent, String type) {
-        parts.put(path, new Part(role, parent, type));
-        if (parts.size() > MAX_PARTS) {
-            throw new ProgramRefused("the program's saved types have more than " + MAX_PARTS + " parts in all");
-        }
     }
 }

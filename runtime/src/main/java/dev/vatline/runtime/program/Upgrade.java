@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,36 +35,28 @@ public record Upgrade(Schema saved, Schema next) {
     private static final Set<String> PRIMITIVES =
             Set.of("boolean", "byte", "short", "int", "long", "float", "double", "char");
 
+    /** Messages come and go, so a method that was removed may later return with other parameters. */
+    private static final Set<Role> IN_MESSAGES = Set.of(Role.METHOD, Role.STEP, Role.ARGUMENT);
+
+    private static final Set<Role> STATE = Set.of(Role.FIELD, Role.TABLE, Role.COMPONENT);
+
+    private static final String RENAME = ". To rename it, mark it @SavedAs with its old name";
+    private static final String CONVERT = ". To convert it, add a @Migration";
+
     /** The reasons to refuse it. */
     public List<Problem> problems(boolean allowRemovals) {
         List<Problem> problems = new ArrayList<>();
         saved.parts().forEach((path, before) -> {
             Part after = next.parts().get(path);
-            if (after != null) {
-                if (!canRead(before, after)) {
-                    problems.add(new Problem(
-                            path,
-                            path + " was " + before.type() + " and is now " + after.type()
-                                    + ", so what was saved could not be read"));
-                }
-            } else if (isKept(before.parent())) {
-                String problem = removal(path, before);
-                if (before.role() == Role.KEY) {
-                    problems.add(new Problem(
-                            before.parent(), path + " is removed from a table's key, so its rows could not be found"));
-                } else if (problem != null && !allowRemovals) {
-                    problems.add(new Problem(before.parent(), problem + "; if you mean it, allow removals"));
-                }
+            if (after != null && !canRead(before, after)) {
+                problems.add(new Problem(path, change(path, before, after)));
+            } else if (after == null && isKept(before.parent())) {
+                add(before.parent(), removal(path, before, allowRemovals), problems);
             }
         });
         next.parts().forEach((path, after) -> {
-            if (!saved.parts().containsKey(path) && saved.parts().containsKey(after.parent())) {
-                if (after.role() == Role.KEY) {
-                    problems.add(
-                            new Problem(path, path + " is added to a table's key, so its rows could not be found"));
-                } else if (after.role() == Role.ARGUMENT && !after.type().endsWith("?")) {
-                    problems.add(new Problem(path, path + " is new, and saved messages lack it: make it Optional"));
-                }
+            if (isAdded(path, after)) {
+                add(path, addition(path, after), problems);
             }
         });
         return problems;
@@ -70,19 +64,22 @@ public record Upgrade(Schema saved, Schema next) {
 
     /** What could be in saved state once the new version has run. */
     public Schema merged() {
-        NavigableMap<String, Part> parts = new TreeMap<>(next.parts());
+        NavigableMap<String, Part> parts = new TreeMap<>();
         // A parent's path sorts before its parts'.
         saved.parts().forEach((path, before) -> {
-            boolean isField = before.role() == Role.FIELD || before.role() == Role.FORMER_FIELD;
-            boolean underFormerField =
-                    parts.containsKey(before.parent()) && !next.parts().containsKey(before.parent());
-            if (underFormerField) {
-                parts.putIfAbsent(path, before);
-            } else if (isField && parts.containsKey(before.parent())) {
-                parts.putIfAbsent(path, new Part(Role.FORMER_FIELD, before.parent(), before.type()));
+            if (next.parts().containsKey(path)) {
+                parts.put(path, before);
+            } else if (!IN_MESSAGES.contains(before.role())
+                    && (before.role() == Role.CLASS || parts.containsKey(before.parent()))) {
+                parts.put(path, before.marked(Mark.REMOVED));
             }
         });
-        return new Schema(parts);
+        next.parts().forEach((path, after) -> {
+            if (!after.is(Mark.MIGRATED)) {
+                parts.put(path, after);
+            }
+        });
+        return new Schema(parts, true);
     }
 
     /** Whether the new version has this part, as the same kind of thing. If not, one problem stands for all inside it. */
@@ -92,26 +89,123 @@ public record Upgrade(Schema saved, Schema next) {
         return before == null || (after != null && canRead(before, after));
     }
 
-    private @Nullable String removal(String path, Part before) {
-        String rename = ". To rename it, mark it @SavedAs with its old name";
-        return switch (before.role()) {
-            case CLASS -> "the class " + path + " is removed, and objects of it may exist" + rename;
-            case INTERFACE -> path + " is removed, and objects may be exported under it" + rename;
-            case METHOD -> "the method " + path + " is removed, and calls to it may be in flight" + rename;
-            case STEP -> "the step " + path + " is removed, and a saved continuation may need it" + rename;
+    /** Whether something may have been saved that has the part's parent and lacks the part. */
+    private boolean isAdded(String path, Part after) {
+        Part before = saved.parts().get(path);
+        Part parent = saved.parts().get(after.parent());
+        return parent != null
+                && isKept(after.parent())
+                && !after.is(Mark.MIGRATED)
+                && (before == null || (before.is(Mark.REMOVED) && !parent.is(Mark.REMOVED)));
+    }
+
+    private static String change(String path, Part before, Part after) {
+        if (!before.sameAs().equals(after.sameAs()) && before.type().equals(after.type())) {
+            return path + " had " + typeAt(before) + " and now has " + typeAt(after) + CONVERT;
+        }
+        boolean canConvert = before.role() != Role.KEY && before.role() != Role.CLASS;
+        return path + " was " + before.type() + " and is now " + after.type() + ", so what was saved could not be read"
+                + (canConvert ? CONVERT : "");
+    }
+
+    private static String replaced(String removed, String added) {
+        return removed + " is removed and " + added + " is added, which would start empty" + RENAME + CONVERT;
+    }
+
+    private static void add(String near, @Nullable String problem, List<Problem> problems) {
+        if (problem != null) {
+            problems.add(new Problem(near, problem));
+        }
+    }
+
+    private static String typeAt(Part part) {
+        return part.sameAs().map(outer -> "the type of " + outer).orElse("a type of its own");
+    }
+
+    private @Nullable String removal(String path, Part before, boolean allowRemovals) {
+        if (before.role() == Role.KEY) {
+            return path + " is removed from a table's key, so its rows could not be found";
+        }
+        // A reader refuses a record that lacks one component and has another that it does not know.
+        String added = before.role() == Role.COMPONENT ? addedComponent(before.parent()) : null;
+        if (added != null) {
+            return replaced(path, added);
+        }
+        String problem = switch (before.role()) {
+            case CLASS -> "the class " + path + " is removed, and objects of it may exist" + RENAME;
+            case INTERFACE -> path + " is removed, and objects may be exported under it" + RENAME;
+            case METHOD -> "the method " + path + " is removed, and calls to it may be in flight" + RENAME;
+            case STEP -> "the step " + path + " is removed, and a saved continuation may need it" + RENAME;
             case ARGUMENT -> path + " is removed, and saved messages may have it";
-            case TABLE -> "the table " + path + " is removed, and its rows would be out of reach" + rename;
-            case CASE -> "the case " + path + " is removed, and saved state may have it" + rename;
-            case FIELD ->
-                next.parts().entrySet().stream()
-                        .filter(added -> added.getValue().equals(before)
-                                && !saved.parts().containsKey(added.getKey()))
-                        .findFirst()
-                        .map(added -> path + " is removed and " + added.getKey() + " is added, which would start empty"
-                                + rename)
-                        .orElse(null);
+            case TABLE -> "the table " + path + " is removed, and its rows would be out of reach" + RENAME;
+            case CASE -> "the case " + path + " is removed, and saved state may have it" + RENAME;
+            case FORM -> "the migration to " + path + " is removed, and saved state may be in that form";
+            // An object keeps a removed field, so that is harmless unless something else is meant to take its place.
+            case FIELD -> addedState(before).map(other -> replaced(path, other)).orElse(null);
+            case COMPONENT -> path + " is removed, and its saved values would be out of reach" + RENAME + CONVERT;
             case FORMER_FIELD, KEY, CONTENT -> null;
         };
+        return problem == null || allowRemovals || before.is(Mark.REMOVED)
+                ? null
+                : problem + "; if you mean it, allow removals";
+    }
+
+    /** The path of a component that the record gains and that is not optional, or null. */
+    private @Nullable String addedComponent(String record) {
+        return next.parts().subMap(record + ".", record + "/").entrySet().stream()
+                .filter(added -> added.getValue().parent().equals(record)
+                        && !added.getValue().type().endsWith("?")
+                        && (!saved.parts().containsKey(added.getKey()) || isAdded(added.getKey(), added.getValue())))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The path of a field, a table or a component that is new anywhere in a field's class. */
+    private Optional<String> addedState(Part field) {
+        String type = topOf(field.parent(), saved);
+        return next.parts().entrySet().stream()
+                .filter(added -> STATE.contains(added.getValue().role())
+                        && !saved.parts().containsKey(added.getKey())
+                        && topOf(added.getKey(), next).equals(type))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    /** The class or the method that a part is in. */
+    private static String topOf(String path, Schema schema) {
+        Part part = schema.parts().get(path);
+        return part == null || part.role() == Role.CLASS || IN_MESSAGES.contains(part.role())
+                ? path
+                : topOf(part.parent(), schema);
+    }
+
+    private @Nullable String addition(String path, Part after) {
+        String constructed = " is new, and the constructor sets or fills it, which does not run for old objects";
+        return switch (after.role()) {
+            case KEY -> path + " is added to a table's key, so its rows could not be found";
+            case ARGUMENT ->
+                after.type().endsWith("?") ? null : path + " is new, and saved messages lack it: make it Optional";
+            case COMPONENT ->
+                after.is(Mark.NEEDS_VALUE)
+                        ? path + " is new, and would be null in saved records: make it Optional, or add a @Migration"
+                        : null;
+            case FIELD ->
+                after.is(Mark.NEEDS_VALUE)
+                        ? path + constructed + ": give it an initializer, or add a @Migration"
+                        : null;
+            case TABLE ->
+                after.is(Mark.NEEDS_VALUE) && !gainsForm(after.parent())
+                        ? path + constructed + ": add a @Migration"
+                        : null;
+            default -> null;
+        };
+    }
+
+    private boolean gainsForm(String type) {
+        return next.parts().subMap(type + "#", type + "$").entrySet().stream()
+                .anyMatch(form ->
+                        form.getValue().parent().equals(type) && !saved.parts().containsKey(form.getKey()));
     }
 
     private static boolean canRead(Part before, Part after) {
@@ -119,12 +213,9 @@ public record Upgrade(Schema saved, Schema next) {
             // An object that was exported under its class's only interface does not record which.
             return before.type().equals(after.type());
         }
-        if (PRIMITIVES.contains(after.type()) && !PRIMITIVES.contains(before.type())) {
-            return false;
-        }
-        if (before.role() == Role.ARGUMENT
-                && before.type().endsWith("?")
-                && !after.type().endsWith("?")) {
+        boolean losesNull = (PRIMITIVES.contains(after.type()) && !PRIMITIVES.contains(before.type()))
+                || (before.type().endsWith("?") && !after.type().endsWith("?"));
+        if (losesNull || !before.sameAs().equals(after.sameAs())) {
             return false;
         }
         String from = plain(before.type());

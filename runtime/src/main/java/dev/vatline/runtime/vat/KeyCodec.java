@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -33,6 +34,7 @@ public final class KeyCodec {
             Scalar.STRING,
             Scalar.BYTES,
             Scalar.UNIQUE_ID,
+            Scalar.CURRENCY,
             Scalar.INSTANT,
             Scalar.DATE);
 
@@ -116,6 +118,7 @@ public final class KeyCodec {
         switch (scalar) {
             case BOOLEAN -> out.flag((Boolean) key);
             case STRING -> escape(utf8((String) key), out).tag(0).tag(END);
+            case CURRENCY -> writeScalar(Scalar.STRING, ((Currency) key).getCurrencyCode(), out);
             case BYTES -> escape((byte[]) key, out).tag(0).tag(END);
             case UNIQUE_ID -> {
                 // Unsigned, so that they sort as their text does.
@@ -128,8 +131,17 @@ public final class KeyCodec {
                 writeLong(time.getNano(), out);
             }
             case DATE -> writeLong(((LocalDate) key).toEpochDay(), out);
-            default -> writeLong(((Number) key).longValue(), out);
+            default -> writeLong(whole(key), out);
         }
+    }
+
+    /** The leading parts of a key are not typed, so one can be any number. */
+    private static long whole(Object key) {
+        if (key instanceof Long || key instanceof Integer || key instanceof Short || key instanceof Byte) {
+            return ((Number) key).longValue();
+        }
+        throw ValueException.wrongType(
+                "expected a whole number in a key, but got " + key.getClass().getSimpleName());
     }
 
     private static Object read(Shape shape, ByteBuffer in, Scope scope) {
@@ -144,8 +156,7 @@ public final class KeyCodec {
                 }
                 yield record.record().make(parts);
             }
-            case Shape.RemoteOf(Class<?> type) ->
-                References.proxy(scope.handle(readLong(in)), type.asSubclass(Remote.class));
+            case Shape.RemoteOf remote -> remote.proxy(scope.handle(readLong(in)));
             case Shape.PromiseOf(Shape value) -> References.promise(scope.handle(readLong(in)), value);
             default -> throw new AssertionError(shape);
         };
@@ -155,6 +166,7 @@ public final class KeyCodec {
         return switch (scalar) {
             case BOOLEAN -> in.get() == 1;
             case STRING -> new String(unescape(in), StandardCharsets.UTF_8);
+            case CURRENCY -> Currency.getInstance((String) readScalar(Scalar.STRING, in));
             case BYTES -> unescape(in);
             case UNIQUE_ID -> new UUID(in.getLong(), in.getLong());
             case INSTANT -> Instant.ofEpochSecond(readLong(in), readLong(in));

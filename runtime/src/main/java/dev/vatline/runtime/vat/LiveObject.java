@@ -2,10 +2,10 @@ package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Durable;
 import dev.vatline.values.RemoteType;
+import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ final class LiveObject {
     private @Nullable RemoteType exported;
 
     /** Saved by another version of the program. They are kept, so that an upgrade can be rolled back. */
-    private Map<String, @Nullable Object> foreignFields = Map.of();
+    private List<Unknown> unknownFields = List.of();
 
     LiveObject(long name, ObjectType type, @Nullable String chosenInterface) {
         this.name = name;
@@ -68,7 +68,8 @@ final class LiveObject {
     /** The interface that can be called. Asking fixes it. */
     RemoteType exported() {
         if (exported == null) {
-            exported = chosenInterface == null ? RemoteType.exportedBy(type.type()) : RemoteType.of(chosen());
+            exported =
+                    chosenInterface == null ? RemoteType.exportedBy(type.type()) : RemoteType.of(chosen(), type.type());
         }
         return exported;
     }
@@ -94,15 +95,15 @@ final class LiveObject {
         }
     }
 
-    Map<String, @Nullable Object> foreignFields() {
-        return foreignFields;
+    List<Unknown> unknownFields() {
+        return unknownFields;
     }
 
-    void keepForeignField(String field, @Nullable Object value) {
-        if (foreignFields.isEmpty()) {
-            foreignFields = new LinkedHashMap<>();
+    void keep(Unknown field) {
+        if (unknownFields.isEmpty()) {
+            unknownFields = new ArrayList<>();
         }
-        foreignFields.put(field, value);
+        unknownFields.add(field);
     }
 
     private Class<?> chosen() {

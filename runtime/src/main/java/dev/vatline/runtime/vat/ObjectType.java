@@ -3,7 +3,10 @@ package dev.vatline.runtime.vat;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.values.Label;
+import dev.vatline.values.Migrator;
+import dev.vatline.values.RecordShape;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.SavedNames;
 import dev.vatline.values.Shape;
@@ -19,6 +22,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What is saved of a {@link Durable} class, and what can be called on it. */
@@ -26,8 +30,13 @@ public final class ObjectType {
     /** A field that is saved with the object. */
     public record Slot(int index, Label label, Field field, Shape shape) {}
 
-    /** A field that is a table. */
-    public record TableSlot(String name, Field field, KeyCodec keys, Shape values) {}
+    /**
+     * A field that is a table.
+     *
+     * @param isMutable whether a program could change one of its values in place
+     */
+    public record TableSlot(
+            String name, Field field, KeyCodec keys, Shape values, boolean isMutable, boolean hasRecords) {}
 
     private static final ClassValue<ObjectType> TYPES = new ClassValue<>() {
         @Override
@@ -43,6 +52,8 @@ public final class ObjectType {
     private final Slot[] slotsInOrder;
     private final TableSlot[] tablesInOrder;
     private final Label savedLabel;
+    private final Map<Type, Shape> bindings;
+    private final List<Migrator> migrations;
     private final @Nullable RemoteType steps;
     private final Constructor<?> blank;
 
@@ -57,6 +68,9 @@ public final class ObjectType {
             throw ValueException.unsupported(type.getName() + " is abstract");
         }
         savedName = SavedNames.ofClass(type);
+        bindings = Shapes.inherited(type, Map.of());
+        migrations = Migrator.of(type, bindings);
+        migrations.forEach(migration -> Shapes.check(migration.earlier()));
         for (Class<?> level = type; level != Durable.class; level = level.getSuperclass()) {
             for (Field field : level.getDeclaredFields()) {
                 if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0) {
@@ -90,6 +104,21 @@ public final class ObjectType {
 
     public Map<String, TableSlot> tables() {
         return tables;
+    }
+
+    /** From form 1, from form 2 and so on. Each converts a record of saved fields. */
+    public List<Migrator> migrations() {
+        return migrations;
+    }
+
+    /** Its {@linkplain dev.vatline.api.Migration form}. */
+    public int form() {
+        return migrations.size() + 1;
+    }
+
+    /** Whether an object that was saved without this field or table could not be given its first value. */
+    public boolean needsConstructor(Field field) {
+        return field.getType() != Optional.class && Initializers.isConstructed(field, type);
     }
 
     /** The label for a name that this class is saved under. */
@@ -168,11 +197,15 @@ public final class ObjectType {
             field.setAccessible(true);
             if (field.getGenericType() instanceof ParameterizedType table && field.getType() == Table.class) {
                 Type[] arguments = table.getActualTypeArguments();
-                tables.put(
-                        name,
-                        new TableSlot(name, field, new KeyCodec(Shapes.of(arguments[0])), Shapes.of(arguments[1])));
+                KeyCodec keys = new KeyCodec(Shapes.of(arguments[0], bindings));
+                Shape values = Shapes.of(arguments[1], bindings);
+                boolean isMutable = Shapes.anyPart(values, Contents::isContainer);
+                boolean hasRecords = Shapes.anyPart(values, RecordShape.class::isInstance);
+                tables.put(name, new TableSlot(name, field, keys, values, isMutable, hasRecords));
             } else {
-                slots.put(name, new Slot(slots.size(), new Label(name), field, Shapes.of(field.getGenericType())));
+                slots.put(
+                        name,
+                        new Slot(slots.size(), new Label(name), field, Shapes.of(field.getGenericType(), bindings)));
             }
         } catch (ValueException error) {
             throw error.in("field " + type.getSimpleName() + "." + field.getName());
@@ -184,11 +217,12 @@ public final class ObjectType {
         if (steps == Void.class) {
             return null;
         }
-        if (steps instanceof Class<?> declared && declared.isInterface() && declared.isAssignableFrom(type)) {
+        Class<?> declared = Shapes.erasure(steps);
+        if (declared.isInterface() && declared.isAssignableFrom(type)) {
             if (Remote.class.isAssignableFrom(declared)) {
                 throw ValueException.unsupported(declared.getSimpleName() + " lists steps, so it cannot extend Remote");
             }
-            return RemoteType.of(declared);
+            return RemoteType.of(declared, type);
         }
         throw ValueException.unsupported(type.getSimpleName()
                 + " must extend Durable<Void>, or Durable<S> where S is an interface that it implements");

@@ -6,7 +6,9 @@ import dev.vatline.api.Table;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Limits;
 import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scope;
+import dev.vatline.values.UnknownScan;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueWriter;
 import dev.vatline.values.Values;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -43,6 +46,12 @@ public final class RowTable<K, V> implements Table<K, V> {
     /** By whole key. Empty is a removal. */
     private NavigableMap<byte[], Optional<Value>> changes = NO_CHANGES;
 
+    /** The values that the program has got or put and could still change, by whole key. */
+    private @Nullable Map<byte[], List<Contents>> watched;
+
+    /** The rows that were read as records with unknown components, by whole key. */
+    private @Nullable Map<byte[], Object> partlyKnown;
+
     RowTable(TurnScope scope, Durable<?> owner, ObjectType.@Nullable TableSlot slot) {
         this.scope = scope;
         this.owner = owner;
@@ -64,13 +73,14 @@ public final class RowTable<K, V> implements Table<K, V> {
 
     @Override
     public @Nullable V get(K key) {
-        Value row = row(key);
-        return row == null ? null : value(row);
+        byte[] whole = whole(key);
+        Value row = row(whole);
+        return row == null ? null : value(whole, row);
     }
 
     @Override
     public boolean containsKey(K key) {
-        return row(key) != null;
+        return row(whole(key)) != null;
     }
 
     @Override
@@ -79,15 +89,18 @@ public final class RowTable<K, V> implements Table<K, V> {
         List<Long> inKey = new ArrayList<>();
         byte[] whole = wholeKey(slot(), key, scope, inKey);
         Value row = ValueWriter.write(scope, out -> {
-            out.value(value);
+            write(whole, value, out);
             inKey.forEach(out::keep);
         });
+        RoundTrip.require(key, slot().keys().shape());
+        RoundTrip.require(value, slot().values());
         change(whole, Optional.of(row));
+        watch(whole, value);
     }
 
     @Override
     public void remove(K key) {
-        change(wholeKey(slot(), key, scope, new ArrayList<>()), Optional.empty());
+        change(whole(key), Optional.empty());
     }
 
     @Override
@@ -129,7 +142,7 @@ public final class RowTable<K, V> implements Table<K, V> {
                 row != null && rows.size() < limit && pageBytes < Limits.PAGE_BYTES;
                 row = scan.next(limit + 1 - rows.size())) {
             byte[] whole = row.key();
-            rows.add(new Row<>(key(whole, name.length), value(row.value())));
+            rows.add(new Row<>(key(whole, name.length), value(whole, row.value())));
             pageBytes += row.sizeBytes();
             rest = cursor.descending()
                     ? new Cursor(cursor.from(), Arrays.copyOfRange(whole, name.length, whole.length), true)
@@ -146,8 +159,62 @@ public final class RowTable<K, V> implements Table<K, V> {
                 key.length + row.map(Value::sizeBytes).orElse(0)));
     }
 
-    private @Nullable Value row(K key) {
-        byte[] whole = wholeKey(slot(), key, scope, new ArrayList<>());
+    /** Throws if the program changed a value in place and did not put it, since that change would not be saved. */
+    void requireChangesPut() {
+        Objects.requireNonNull(watched).forEach((whole, values) -> {
+            if (values.stream().anyMatch(Contents::hasChanged)) {
+                throw new ValueException(
+                        ValueException.Kind.UNSAVED_CHANGE,
+                        "a value of table " + slot().name() + " was changed after its last get or put, which saves"
+                                + " nothing: put it, use update, or change a copy");
+            }
+        });
+    }
+
+    /** Finds the unknown components in the saved rows that this turn replaces or removes. */
+    void scanOverwritten(Losses losses) {
+        if (slot().hasRecords() && scope.isSaved(owner)) {
+            for (byte[] whole : changes.keySet()) {
+                Value old = scope.delivery().row(whole);
+                if (old != null) {
+                    UnknownScan.of(old, slot().values(), losses.overwrittenIn("a row of table " + slot().name()));
+                }
+            }
+        }
+    }
+
+    void scanSaved(Losses losses) {
+        changes.values().forEach(row -> row.ifPresent(value -> UnknownScan.of(value, slot().values(), losses::saved)));
+    }
+
+    /** A row that is read and then put again keeps the components that this version does not know, as an object keeps its fields. */
+    private void write(byte[] whole, Object value, ValueWriter out) {
+        out.restore(scope.kept());
+        Object replaced = partlyKnown == null ? null : partlyKnown.get(whole);
+        if (replaced != null
+                && replaced.getClass() == value.getClass()
+                && scope.kept().of(value).isEmpty()) {
+            out.record(value, scope.kept().of(replaced));
+        } else {
+            out.value(value);
+        }
+    }
+
+    private void watch(byte[] whole, Object value) {
+        if (slot().isMutable()) {
+            if (watched == null) {
+                watched = new TreeMap<>(Arrays::compareUnsigned);
+                scope.watch(this);
+            }
+            watched.computeIfAbsent(whole, _ -> new ArrayList<>(1)).add(new Contents(value));
+        }
+    }
+
+    private byte[] whole(K key) {
+        return wholeKey(slot(), key, scope, new ArrayList<>());
+    }
+
+    private @Nullable Value row(byte[] whole) {
         if (changes.containsKey(whole)) {
             return changes.get(whole).orElse(null);
         }
@@ -160,6 +227,9 @@ public final class RowTable<K, V> implements Table<K, V> {
             changes = new TreeMap<>(Arrays::compareUnsigned);
         }
         changes.put(whole, row);
+        if (watched != null) {
+            watched.remove(whole);
+        }
     }
 
     @SuppressWarnings("unchecked")
@@ -172,17 +242,23 @@ public final class RowTable<K, V> implements Table<K, V> {
     }
 
     @SuppressWarnings("unchecked")
-    private V value(Value row) {
+    private V value(byte[] whole, Value row) {
+        Object value;
         try {
-            return (V) Objects.requireNonNull(Values.decode(row, slot().values(), scope));
+            value = Objects.requireNonNull(Values.decode(row, slot().values(), scope, scope.kept()));
         } catch (ValueException error) {
             throw unreadable(error);
         }
+        if (!scope.kept().of(value).isEmpty()) {
+            partlyKnown = partlyKnown == null ? new TreeMap<>(Arrays::compareUnsigned) : partlyKnown;
+            partlyKnown.put(whole, value);
+        }
+        watch(whole, value);
+        return (V) value;
     }
 
     private ValueException unreadable(ValueException error) {
-        scope.metUnreadableRow();
-        return error.in("a row of table " + slot().name());
+        return scope.unfit(error.in("a row of table " + slot().name()));
     }
 
     private byte[] bound(@Nullable K key, byte[] open) {

@@ -75,7 +75,10 @@ final class Step implements Handle, InvocationHandler {
             throw new IllegalStateException("each wait takes exactly one step, as in after(promise).step(arguments)");
         }
         RemoteMethod step = steps.method(method);
-        call = Values.message(step.name(), arguments == null ? List.of() : Arrays.asList(arguments), scope);
+        List<?> given = arguments == null ? List.of() : Arrays.asList(arguments);
+        Value message = Values.message(step.name(), given, scope);
+        step.requireRoundTrip(given);
+        call = message;
         return step.hasResult() ? step.result(this) : null;
     }
 

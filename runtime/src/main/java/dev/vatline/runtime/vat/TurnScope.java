@@ -6,6 +6,7 @@ import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.Handle;
+import dev.vatline.values.KeptComponents;
 import dev.vatline.values.Scope;
 import dev.vatline.values.ValueException;
 import dev.vatline.wire.Act;
@@ -13,9 +14,12 @@ import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One turn's objects and acts. Nothing here outlives the turn, so a turn that fails leaves no trace. */
@@ -31,10 +35,21 @@ public final class TurnScope implements Scope {
     private final List<RowTable<?, ?>> changedTables = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private String method = "";
-    private boolean metUnreadableRow;
+    private List<RowTable<?, ?>> watchedTables = List.of();
+    private final KeptComponents kept = new KeptComponents();
+    private boolean rowsMayHaveUnknown;
+
+    /** Why this version cannot take the turn. Catching the exception does not change that. */
+    private @Nullable ValueException unfit;
 
     public TurnScope(Delivery delivery) {
         this.delivery = delivery;
+    }
+
+    /** Has rows checked for unknown components even when they are overwritten unread, which costs a read for each. */
+    public TurnScope checkingOverwrites(boolean mayHaveUnknown) {
+        rowsMayHaveUnknown = mayHaveUnknown;
+        return this;
     }
 
     public Delivery delivery() {
@@ -171,12 +186,25 @@ public final class TurnScope implements Scope {
         changedTables.add(table);
     }
 
-    void metUnreadableRow() {
-        metUnreadableRow = true;
+    void watch(RowTable<?, ?> table) {
+        if (watchedTables.isEmpty()) {
+            watchedTables = new ArrayList<>();
+        }
+        watchedTables.add(table);
+    }
+
+    KeptComponents kept() {
+        return kept;
+    }
+
+    /** Notes that this version cannot read a row, or would lose part of one. Returns the reason. */
+    ValueException unfit(ValueException why) {
+        unfit = why;
+        return why;
     }
 
     boolean hasMetUnreadableRow() {
-        return metUnreadableRow;
+        return unfit != null;
     }
 
     void addStep(Step step) {
@@ -198,6 +226,15 @@ public final class TurnScope implements Scope {
 
     /** Saves rows and steps, and returns all the acts. A step that the turn also cancelled is never saved. */
     List<Act> finish() {
+        if (unfit != null) {
+            throw unfit;
+        }
+        for (int i = 0; i < watchedTables.size(); i++) {
+            watchedTables.get(i).requireChangesPut();
+        }
+        if (rowsMayHaveUnknown || !kept.isEmpty()) {
+            requireNothingLost();
+        }
         changedTables.forEach(RowTable::save);
         if (!steps.isEmpty()) {
             NameIndex cancelled = new NameIndex();
@@ -213,6 +250,39 @@ public final class TurnScope implements Scope {
             }
         }
         return acts;
+    }
+
+    /** What another version saved and this one does not know must be in what the turn saves, somewhere. */
+    private void requireNothingLost() {
+        Losses losses = new Losses();
+        changedTables.forEach(table -> table.scanOverwritten(losses));
+        Map<Long, Value> states = new HashMap<>();
+        if (!kept.isEmpty()) {
+            for (Act act : acts) {
+                if (act instanceof Act.Save(long object, Value state)) {
+                    states.put(object, state);
+                }
+            }
+        }
+        LiveObject object = Objects.requireNonNull(own);
+        Value before = delivery.state();
+        if (before != null && states.containsKey(object.name())) {
+            SavedState.scan(
+                    before,
+                    object.type(),
+                    losses.overwrittenIn("a field of " + object.type().savedName()));
+        }
+        if (losses.isEmpty()) {
+            return;
+        }
+        changedTables.forEach(table -> table.scanSaved(losses));
+        Stream.concat(Stream.of(object), made.stream())
+                .filter(saved -> states.containsKey(saved.name()))
+                .forEach(saved ->
+                        SavedState.scan(Objects.requireNonNull(states.get(saved.name())), saved.type(), losses::saved));
+        if (!losses.isEmpty()) {
+            throw unfit(losses.describe());
+        }
     }
 
     private @Nullable LiveObject find(Durable<?> object) {

@@ -7,6 +7,8 @@ import dev.vatline.runtime.vat.ObjectType;
 import java.util.Collection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UpgradeTest {
     private static final String FIRST = """
@@ -26,17 +28,17 @@ class UpgradeTest {
 
     @Test
     void fieldsCanBeAddedRemovedWidenedAndRenamed() {
-        assertThat(problems(FIRST.replace(
-                                "int balance; String owner;",
-                                "@SavedAs(\"balance\") Optional<Long> cents; List<Instant> seen;")
-                        .replace("OPEN, SHUT", "OPEN, @SavedAs(\"SHUT\") CLOSED, FROZEN")
-                        .replace("long cents, State", "BigDecimal cents, UUID id, State")
-                        .replace("int day", "long day")
-                        .replace("void pay(int cents)", "void pay(long cents, Optional<String> memo)")
-                        .replace("Steps { void settle", "Steps { @SavedAs(\"settle\") void finish")
-                        .replace("public void settle", "public void finish")
-                        .replace("class Ledger", "@SavedAs(\"app.Ledger\") class Book")))
+        assertThat(problems(
+                        FIRST.replace("int balance;", "@SavedAs(\"balance\") Optional<Long> cents; List<Instant> seen;")
+                                .replace("OPEN, SHUT", "OPEN, @SavedAs(\"SHUT\") CLOSED, FROZEN")
+                                .replace("long cents, State", "BigDecimal cents, Optional<UUID> id, long fee, State")
+                                .replace("int day", "long day")
+                                .replace("void pay(int cents)", "void pay(long cents, Optional<String> memo)")
+                                .replace("Steps { void settle", "Steps { @SavedAs(\"settle\") void finish")
+                                .replace("public void settle", "public void finish")
+                                .replace("class Ledger", "@SavedAs(\"app.Ledger\") class Book")))
                 .isEmpty();
+        assertThat(problems(FIRST.replace("int balance;", ""))).isEmpty();
     }
 
     @Test
@@ -48,8 +50,8 @@ class UpgradeTest {
         assertThat(new Upgrade(SAVED, schema(next)).problems(true))
                 .map(Upgrade.Problem::text)
                 .containsExactly(
-                        "app.Ledger.holds{}.value.cents was long and is now int, so what was saved could not be read",
-                        "app.Ledger.owner was String and is now Instant, so what was saved could not be read",
+                        "app.Ledger.holds{}.value.cents was long and is now int, so what was saved could not be read. To convert it, add a @Migration",
+                        "app.Ledger.owner was String and is now Instant, so what was saved could not be read. To convert it, add a @Migration",
                         "app.Ledger.holds{}.key.3:hour is added to a table's key, so its rows could not be found",
                         "app.Ledger::settle() argument 2 is new, and saved messages lack it: make it Optional");
     }
@@ -87,6 +89,47 @@ class UpgradeTest {
                 .singleElement()
                 .asString()
                 .startsWith("app.Ledger.balance was int and is now String");
+    }
+
+    /** Each row has the members of a class in two versions. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            long cents;                                     | BigDecimal amount;                               | A.cents is removed and app.A.amount is added
+            long cents;                                     | Table<String, Long> cents = table();             | A.cents is removed and app.A.cents{} is added
+            record R(int a) {} R r; long cents;             | record R(int a, long cents) {} R r;              | A.cents is removed and app.A.r.cents is added
+            record R(long cents) {} List<R> r;              | record R(BigDecimal amount) {} List<R> r;        | r[].cents is removed and app.A.r[].amount is added
+            record R(long a, long b) {} R r;                | record R(long a) {} R r;                         | r.b is removed, and its saved values
+            record R(long a) {} R r;                        | record R(long a, String b) {} R r;               | r.b is new, and would be null
+            record B<T>(T in) {} B<B<Long>> r;              | record B<T>(T in) {} B<B<String>> r;             | r.in.in was Long and is now String
+            record T(long a, T next) {} T r;                | record U(String a) {} record T(long a, U next) {} T r; | r.next had the type of app.A.r
+            Optional<String> r;                             | String r;                                        | r was String? and is now String
+            Set<Month> r;                                   | EnumSet<Month> r;                                | r was set and is now sorted set
+            A(long a) {}                                    | long limit; A(long a) { limit = a; }             | limit is new, and the constructor sets
+            A(long a) {}                                    | long limit; A(long a) { if (a > 0) limit = 1; }  | limit is new, and the constructor sets
+            A() {} A(long a) {}                             | long n; A() { n = 1; } A(long a) { n = 2; }      | n is new, and the constructor sets
+            int a;                                          | int a, n; A() { reset(); } void reset() { n = 5; } | n is new, and the constructor sets
+            int a;                                          | int a; List<Long> n = new ArrayList<>(); { n.add(1L); } | n is new, and the constructor sets
+            int a;                                          | int a; Table<Long, Long> t = table(); A() { List.of(1L).forEach(k -> t.put(k, k)); } | t{} is new, and the constructor sets
+            record R(long cents) {} R r;                    | record R(long a) { record O(long cent) {} @Migration(from = 1) static R of(O o) { return null; } } R r; | r.cents is removed
+            record O(long a) {} @Migration(from = 1) void m(O o) {} | int b;                                   | the migration to app.A#2 is removed
+            """)
+    void theCheckSeesEveryChangeOfShape(String before, String after, String problem) {
+        assertThat(new Upgrade(ofClass(before), ofClass(after)).problems(false))
+                .map(Upgrade.Problem::text)
+                .anyMatch(text -> text.contains(problem), problem);
+    }
+
+    @Test
+    void aRemovedTableCannotComeBackWithAnotherKey() {
+        Schema merged = new Upgrade(ofClass("Table<Long, Long> t = table();"), ofClass("")).merged();
+
+        assertThat(new Upgrade(merged, ofClass("")).problems(false)).isEmpty();
+        assertThat(new Upgrade(merged, ofClass("Table<String, Long> t = table();")).problems(true))
+                .hasSize(1);
+    }
+
+    private static Schema ofClass(String members) {
+        return schema("class A extends Durable<Void> { " + members + " }");
     }
 
     @Test

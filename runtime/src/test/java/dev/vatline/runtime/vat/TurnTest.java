@@ -17,12 +17,8 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class TurnTest {
@@ -76,15 +72,6 @@ class TurnTest {
 
         @Override
         public void edit() {}
-    }
-
-    static final class Unsorted extends Durable<Void> implements Editor {
-        final Map<String, Set<Long>> days = new HashMap<>();
-
-        @Override
-        public void edit() {
-            days.put("ann", new TreeSet<>());
-        }
     }
 
     static final class Ledger extends Durable<Steps> implements Account, Steps {
@@ -253,13 +240,6 @@ class TurnTest {
         assertThat(bench.ask(viewer, "view")).isEqualTo("seen");
         assertNotRun(bench.call(viewer, "edit"), "UnknownMethod", "Viewer has no method");
         assertThatThrownBy(() -> bench.create(Both.class.getName())).hasMessageContaining("several remote interfaces");
-    }
-
-    @Test
-    void aCollectionThatWouldComeBackUnsortedIsRefused() {
-        assertThat(failure(bench.call(bench.create(Unsorted.class.getName()), "edit"))
-                        .message())
-                .contains("field Unsorted.days", "a sorted one SortedSet");
     }
 
     @Test

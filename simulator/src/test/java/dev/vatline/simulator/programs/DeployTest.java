@@ -89,7 +89,7 @@ class DeployTest {
         assertThat(client.await(again).version()).isEqualTo(1);
         assertThat(client.await(till.version())).startsWith("first");
 
-        Promise<ProgramInfo> upgraded = send("other", SECOND, FrontDesk.Intent.UPGRADE);
+        Promise<ProgramInfo> upgraded = send("other", SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
         Promise<ProgramInfo> rolledBack = client.frontDesk().rollBack("other", Optional.empty());
         assertThatThrownBy(() -> client.await(rolledBack)).hasMessageContaining("an earlier change");
         assertThat(client.await(upgraded).version()).isEqualTo(2);
@@ -97,10 +97,10 @@ class DeployTest {
     }
 
     @Test
-    void aRollbackKeepsWhatEitherVersionSaved() {
+    void aRollbackKeepsWhatEitherVersionSavedAndParksWhatItCannotRun() {
         Till till = client.create("a", Till.class, SHOP);
         client.await(till.add(5));
-        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE));
+        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
         Deferred<String> gate = client.newPromise();
         Promise<Long> waiting = till.addAfter(gate.promise(), 100);
         Till drawer = till.drawer();
@@ -115,8 +115,13 @@ class DeployTest {
 
         assertThat(client.await(till.version())).isEqualTo("first, kept");
         gate.resolver().resolve("open");
+        Promise<Long> added = drawer.add(1);
+        world.run(Duration.ofSeconds(5));
+        assertThat(List.of(waiting, added)).noneMatch(Promise::isSettled);
+
+        client.await(client.frontDesk().rollBack("shop", Optional.of(2)));
         assertThat(client.await(waiting)).isEqualTo(107);
-        assertThat(client.await(drawer.add(1))).isEqualTo(4);
+        assertThat(client.await(added)).isEqualTo(4);
         assertThat(client.await(client.frontDesk().programs()))
                 .extracting(ProgramInfo::latestVersion)
                 .containsExactly(2);
@@ -130,7 +135,7 @@ class DeployTest {
                 .toList();
         assertThatThrownBy(() -> client.await(till.refund(1))).hasMessageContaining("UnknownMethod");
         world.isolate("south");
-        Promise<ProgramInfo> upgraded = send("shop", SECOND, FrontDesk.Intent.UPGRADE);
+        Promise<ProgramInfo> upgraded = send("shop", SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
         world.run(Duration.ofSeconds(5));
 
         assertThat(upgraded.isSettled()).isFalse();
@@ -146,7 +151,7 @@ class DeployTest {
 
     @Test
     void aRenamedClassCanBeCreatedByItsPresentNameWhetherDeployedOrOnTheClassPath() {
-        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE));
+        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
         assertThat(client.await(
                         client.create("a", Till.class, Blueprint.of(Store.class).fromProgram("shop"))
                                 .add(1)))
@@ -160,13 +165,15 @@ class DeployTest {
     void aRefusedChangeChangesNothing() {
         assertThatThrownBy(() -> client.await(send("shop", SECOND, FrontDesk.Intent.DEPLOY)))
                 .hasMessageContaining("ProgramExists");
-        assertThatThrownBy(() -> client.await(send("other", SECOND, FrontDesk.Intent.UPGRADE)))
+        assertThatThrownBy(() -> client.await(send("other", SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS)))
                 .hasMessageContaining("NoSuchProgram");
         assertThatThrownBy(() -> client.await(send("other", new byte[9], FrontDesk.Intent.DEPLOY)))
                 .hasMessageContaining("ProgramRefused");
         assertThatThrownBy(() -> client.await(client.frontDesk().rollBack("shop", Optional.empty())))
                 .hasMessageContaining("no earlier version");
-        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE));
+        assertThatThrownBy(() -> client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE)))
+                .hasMessageContaining("Shop.motto is removed and Shop.recent is added");
+        client.await(send("shop", SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
         assertThatThrownBy(() -> client.await(send("shop", FIRST, FrontDesk.Intent.UPGRADE)))
                 .hasMessageContainingAll(
                         "UpgradeRefused", "Shop.total was long and is now int", "the step Shop::admitted() is removed");

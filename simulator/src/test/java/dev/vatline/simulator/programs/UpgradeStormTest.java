@@ -73,22 +73,31 @@ class UpgradeStormTest {
         for (int call = 0; call < totals.size(); call++) {
             assertThat(client.await(totals.get(call))).isEqualTo(call / tills.size() + 1);
         }
-        gate.resolver().resolve("open");
-        gated.forEach(client::await);
-        world.settle();
-        String version = rollsBack ? "first" : "second";
         for (Till till : tills) {
-            assertThat(client.await(till.add(0))).isEqualTo(101 * ROUNDS);
-            assertThat(client.await(till.version())).startsWith(version);
+            assertThat(client.await(till.version())).startsWith(rollsBack ? "first" : "second");
         }
         assertThat(client.await(client.create("new", Till.class, SHOP.onKernel(tills.size()))
                         .version()))
-                .startsWith(version);
+                .startsWith(rollsBack ? "first" : "second");
+
+        gate.resolver().resolve("open");
+        if (rollsBack) {
+            // The steps that only the second version has are parked until it returns.
+            world.run(Duration.ofSeconds(1));
+            client.await(client.frontDesk().rollBack("shop", Optional.of(2)));
+        }
+        gated.forEach(client::await);
+        world.settle();
+        for (Till till : tills) {
+            assertThat(client.await(till.add(0))).isEqualTo(101 * ROUNDS);
+            assertThat(client.await(till.version())).isEqualTo("second");
+        }
     }
 
     private static CompletableFuture<?> change(Client client, boolean rollsBack) {
         FrontDesk desk = client.frontDesk();
-        var upgraded = client.future(desk.deploy("shop", ShopJars.SECOND, FrontDesk.Intent.UPGRADE, Optional.empty()));
+        var upgraded = client.future(
+                desk.deploy("shop", ShopJars.SECOND, FrontDesk.Intent.UPGRADE_WITH_REMOVALS, Optional.empty()));
         return rollsBack ? upgraded.thenCompose(_ -> client.future(desk.rollBack("shop", Optional.empty()))) : upgraded;
     }
 

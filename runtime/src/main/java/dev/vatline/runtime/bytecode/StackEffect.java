@@ -1,15 +1,40 @@
-package dev.vatline.runtime.program;
+package dev.vatline.runtime.bytecode;
 
 import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.*;
+import java.lang.classfile.instruction.ArrayLoadInstruction;
+import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.ConvertInstruction;
+import java.lang.classfile.instruction.DiscontinuedInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.LookupSwitchInstruction;
+import java.lang.classfile.instruction.MonitorInstruction;
+import java.lang.classfile.instruction.NewMultiArrayInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.NopInstruction;
+import java.lang.classfile.instruction.OperatorInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.instruction.StackInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.classfile.instruction.TableSwitchInstruction;
+import java.lang.classfile.instruction.ThrowInstruction;
+import java.lang.classfile.instruction.TypeCheckInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 
 /** How many slots an instruction takes from the operand stack, and how many it leaves there. */
-record StackEffect(int taken, int left) {
-    static StackEffect of(Instruction instruction) {
+public record StackEffect(int taken, int left) {
+    public static StackEffect of(Instruction instruction) {
         return switch (instruction) {
             case LoadInstruction load -> new StackEffect(0, load.typeKind().slotSize());
             case StoreInstruction store -> new StackEffect(store.typeKind().slotSize(), 0);
@@ -37,7 +62,7 @@ record StackEffect(int taken, int left) {
         };
     }
 
-    static int slotsOf(ClassDesc type) {
+    public static int slotsOf(ClassDesc type) {
         return TypeKind.from(type).slotSize();
     }
 

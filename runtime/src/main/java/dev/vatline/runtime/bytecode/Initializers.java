@@ -1,0 +1,131 @@
+package dev.vatline.runtime.bytecode;
+
+import dev.vatline.values.ValueException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a field's initializer run by itself, on an object that was saved before the field existed. Each is copied out of
+ * the constructors into a static method: of the class itself if it is being rewritten anyway, and otherwise of a hidden
+ * nestmate.
+ */
+public final class Initializers {
+    /** The method that returns a field's first value is named for it, after this. */
+    private static final String INITIAL = "$initial$";
+
+    /** An empty method with this prefix marks a field whose first value only a constructor knows. */
+    private static final String CONSTRUCTED = "$constructed$";
+
+    /** An empty method of this name marks a class that has the others. */
+    private static final String ADDED = "$initializers";
+
+    private static final int FLAGS = ClassFile.ACC_PRIVATE | ClassFile.ACC_STATIC | ClassFile.ACC_SYNTHETIC;
+    private static final Set<String> NEVER_DURABLE = Set.of("java/lang/Object", "java/lang/Record", "java/lang/Enum");
+
+    private static final ClassValue<Map<String, Method>> METHODS = new ClassValue<>() {
+        @Override
+        protected Map<String, Method> computeValue(Class<?> type) {
+            Map<String, Method> methods = new HashMap<>();
+            for (Method method : holder(type).getDeclaredMethods()) {
+                if (method.getName().startsWith(INITIAL) || method.getName().startsWith(CONSTRUCTED)) {
+                    method.setAccessible(true);
+                    methods.put(method.getName(), method);
+                }
+            }
+            return methods;
+        }
+    };
+
+    private Initializers() {}
+
+    /** A class that is being metered, with the methods added. */
+    public static ClassModel addTo(ClassModel model, ClassFile files) {
+        if (model.superclass()
+                .map(parent -> NEVER_DURABLE.contains(parent.asInternalName()))
+                .orElse(true)) {
+            return model;
+        }
+        return files.parse(files.transformClass(model, ClassTransform.endHandler(out -> addMethods(model, out))));
+    }
+
+    /** Whether a constructor of this class or of an ancestor sets the field in a way that cannot be repeated without it. */
+    public static boolean isConstructed(Field field, Class<?> type) {
+        return METHODS.get(type).containsKey(CONSTRUCTED + field.getName())
+                || (type != field.getDeclaringClass() && isConstructed(field, type.getSuperclass()));
+    }
+
+    /** Runs a field's initializer, and throws what it throws. Returns {@code otherwise} if it has none. */
+    public static @Nullable Object run(Field field, Object instance, @Nullable Object otherwise) {
+        Method method = METHODS.get(field.getDeclaringClass()).get(INITIAL + field.getName());
+        try {
+            return method == null ? otherwise : method.invoke(null, instance);
+        } catch (InvocationTargetException thrown) {
+            if (thrown.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw ValueException.wrongType("its initializer threw " + thrown.getCause());
+        } catch (IllegalAccessException error) {
+            throw new IllegalStateException(error);
+        }
+    }
+
+    private static void addMethods(ClassModel model, ClassBuilder out) {
+        out.withMethodBody(ADDED, ConstantDescs.MTD_void, FLAGS, CodeBuilder::return_);
+        Constructors constructors = new Constructors(model);
+        constructors.initializers().forEach((field, initializer) -> {
+            ClassDesc type = initializer.assignment().typeSymbol();
+            out.withMethodBody(
+                    INITIAL + field, MethodTypeDesc.of(type, model.thisClass().asSymbol()), FLAGS, code -> {
+                        initializer.value().forEach(code::with);
+                        code.return_(TypeKind.from(type));
+                    });
+        });
+        constructors
+                .constructed()
+                .forEach(field ->
+                        out.withMethodBody(CONSTRUCTED + field, ConstantDescs.MTD_void, FLAGS, CodeBuilder::return_));
+    }
+
+    /** The class that has the methods. */
+    private static Class<?> holder(Class<?> type) {
+        if (Arrays.stream(type.getDeclaredMethods())
+                .anyMatch(method -> method.getName().equals(ADDED))) {
+            return type;
+        }
+        ClassLoader loader = type.getClassLoader();
+        try (InputStream file = loader.getResourceAsStream(type.getName().replace('.', '/') + ".class")) {
+            if (file == null) {
+                throw new FileNotFoundException("it has no class file");
+            }
+            ClassFile files = ClassFile.of(
+                    ClassFile.ClassHierarchyResolverOption.of(ClassHierarchyResolver.ofClassLoading(loader)));
+            ClassModel model = files.parse(file.readAllBytes());
+            byte[] holder = files.build(ClassDesc.of(type.getName() + "$Initializers"), out -> addMethods(model, out));
+            return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                    .defineHiddenClass(holder, true, MethodHandles.Lookup.ClassOption.NESTMATE)
+                    .lookupClass();
+        } catch (IOException | IllegalAccessException error) {
+            throw ValueException.unsupported("the initializers of " + type.getName() + " cannot be reached: " + error);
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.runtime.program.Schema.Mark;
+import dev.vatline.runtime.program.Schema.Part;
+import dev.vatline.runtime.program.Schema.Role;
+import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.EnumShape;
+import dev.vatline.values.ItemsShape;
+import dev.vatline.values.MapShape;
+import dev.vatline.values.Migrator;
+import dev.vatline.values.RecordShape;
+import dev.vatline.values.RemoteType;
+import dev.vatline.values.Scalar;
+import dev.vatline.values.SealedShape;
+import dev.vatline.values.Shape;
+import dev.vatline.values.Shapes;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Lists the parts of a {@link Schema}, by walking the same shapes that values are read with. */
+final class SchemaBuilder {
+    private static final int MAX_PARTS = 30_000;
+
+    private final NavigableMap<String, Part> parts = new TreeMap<>();
+
+    /** The records and sealed interfaces on the way here, and their paths, so that a recursive type ends. */
+    private final List<Shape> enclosing = new ArrayList<>();
+
+    private final List<String> enclosingPaths = new ArrayList<>();
+
+    /** How many earlier forms enclose the current part. */
+    private int migrated;
+
+    NavigableMap<String, Part> parts() {
+        return parts;
+    }
+
+    void addClass(ObjectType type) {
+        String name = type.savedName();
+        List<Class<?>> outermost = RemoteType.implementedBy(type.type());
+        add(
+                name,
+                Role.CLASS,
+                "",
+                outermost.size() == 1 ? "a class with one remote interface" : "a class with none or several");
+        for (int form = 1; form <= type.form(); form++) {
+            addFields(type, form);
+        }
+        type.tables().forEach((field, table) -> {
+            String path = Schema.tablePath(name, field);
+            add(path, Role.TABLE, name, "table");
+            needsValue(path, type.needsConstructor(table.field()));
+            addShape(path + ".key", Role.KEY, path, table.keys().shape());
+            addShape(path + ".value", Role.CONTENT, path, table.values());
+        });
+        type.interfaces().forEach((label, remote) -> {
+            if (!outermost.equals(List.of(remote))) {
+                add(name + " as " + label, Role.INTERFACE, name, "interface");
+            }
+            addMethods(Role.METHOD, name, RemoteType.of(remote, type.type()));
+        });
+        if (type.steps() != null) {
+            addMethods(Role.STEP, name, type.steps());
+        }
+    }
+
+    private void addFields(ObjectType type, int form) {
+        String parent = addForm(type.savedName(), form);
+        Map<String, Shape> fields = new LinkedHashMap<>();
+        type.slots().forEach((field, slot) -> fields.put(field, slot.shape()));
+        if (form == type.form()) {
+            addAll(parent, Role.FIELD, fields);
+            type.slots()
+                    .forEach((field, slot) ->
+                            needsValue(Schema.fieldPath(parent, field), type.needsConstructor(slot.field())));
+        } else {
+            fields.putAll(
+                    componentsOf((RecordShape) type.migrations().get(form - 1).earlier()));
+            inEarlierForm(() -> addAll(parent, Role.FIELD, fields));
+        }
+    }
+
+    private void addMethods(Role role, String parent, RemoteType methods) {
+        methods.methods().forEach((name, method) -> {
+            String path = Schema.methodPath(parent, role, name);
+            add(path, role, parent, "method");
+            for (int i = 0; i < method.parameters().size(); i++) {
+                addShape(
+                        path + " argument " + (i + 1),
+                        Role.ARGUMENT,
+                        path,
+                        method.parameters().get(i));
+            }
+        });
+    }
+
+    private void addAll(String parent, Role role, Map<String, Shape> shapes) {
+        shapes.forEach((name, shape) -> addShape(Schema.fieldPath(parent, name), role, parent, shape));
+    }
+
+    private void addShape(String path, Role role, String parent, Shape declared) {
+        Shape shape = declared instanceof Shape.OptionalOf(Shape content) ? content : declared;
+        // A record is described by its first form, which is what an earlier version had in its place.
+        Shape first = role != Role.KEY
+                        && shape instanceof RecordShape record
+                        && !record.migrations().isEmpty()
+                ? record.migrations().getFirst().earlier()
+                : shape;
+        Optional<String> sameAs = IntStream.range(0, enclosing.size())
+                .filter(level -> Shapes.repeats(enclosing.get(level), shape, enclosing))
+                .mapToObj(enclosingPaths::get)
+                .findFirst();
+        add(path, role, parent, typeOf(first) + (declared instanceof Shape.OptionalOf ? "?" : ""), sameAs);
+        needsValue(path, role == Role.COMPONENT && declared.ofAbsent() == null);
+        if (sameAs.isEmpty()) {
+            addInside(path, role, shape);
+        }
+    }
+
+    private void addInside(String path, Role role, Shape shape) {
+        switch (shape) {
+            case Scalar _, Shape.Primitive _, Shape.RemoteOf _, Shape.ResolverOf _, Shape.OptionalOf _ -> {}
+            case Shape.PromiseOf(Shape value) -> addShape(path + ".get()", Role.CONTENT, path, value);
+            case ItemsShape items -> addShape(path + "[]", Role.CONTENT, path, items.item());
+            case MapShape map -> {
+                addShape(path + ".key", Role.CONTENT, path, map.key());
+                addShape(path + ".value", Role.CONTENT, path, map.value());
+            }
+            case EnumShape constants ->
+                constants.constants().forEach(constant -> add(path + "=" + constant, Role.CASE, path, "constant"));
+            case SealedShape sealed ->
+                within(
+                        sealed,
+                        path,
+                        () -> sealed.cases()
+                                .forEach((name, kind) -> addShape(path + "=" + name, Role.CASE, path, kind)));
+            case RecordShape record
+            when role == Role.KEY -> {
+                // A key is stored by position, and any other record by name.
+                for (int i = 0; i < record.components().size(); i++) {
+                    String component = (i + 1) + ":" + record.record().names().get(i);
+                    addShape(
+                            Schema.fieldPath(path, component),
+                            Role.KEY,
+                            path,
+                            record.components().get(i));
+                }
+            }
+            case RecordShape record -> within(record, path, () -> addForms(path, record));
+        }
+    }
+
+    private void addForms(String path, RecordShape record) {
+        List<Migrator> migrations = record.migrations();
+        for (int form = 1; form <= migrations.size(); form++) {
+            String parent = addForm(path, form);
+            Shape earlier = migrations.get(form - 1).earlier();
+            inEarlierForm(() -> {
+                if (earlier instanceof RecordShape old) {
+                    within(old, path, () -> addAll(parent, Role.COMPONENT, componentsOf(old)));
+                } else {
+                    addInside(parent, Role.CONTENT, earlier);
+                }
+            });
+        }
+        addAll(addForm(path, migrations.size() + 1), Role.COMPONENT, componentsOf(record));
+    }
+
+    /** Returns the form's path. */
+    private String addForm(String path, int form) {
+        if (form > 1) {
+            add(Schema.formPath(path, form), Role.FORM, path, "form");
+        }
+        return Schema.formPath(path, form);
+    }
+
+    private void within(Shape shape, String path, Runnable addParts) {
+        enclosing.add(shape);
+        enclosingPaths.add(path);
+        addParts.run();
+        enclosing.removeLast();
+        enclosingPaths.removeLast();
+    }
+
+    private void inEarlierForm(Runnable addParts) {
+        migrated++;
+        addParts.run();
+        migrated--;
+    }
+
+    private static Map<String, Shape> componentsOf(RecordShape record) {
+        Map<String, Shape> components = new LinkedHashMap<>();
+        for (int i = 0; i < record.components().size(); i++) {
+            components.put(record.record().names().get(i), record.components().get(i));
+        }
+        return components;
+    }
+
+    private static String typeOf(Shape shape) {
+        return switch (shape) {
+            case Scalar _, Shape.Primitive _, Shape.OptionalOf _ -> shape.describe();
+            case Shape.RemoteOf _ -> "reference";
+            case Shape.PromiseOf _ -> "promise";
+            case Shape.ResolverOf _ -> "resolver";
+            case ItemsShape items
+            when items.type() == EnumSet.class || SortedSet.class.isAssignableFrom(items.type()) -> "sorted set";
+            case ItemsShape items -> Set.class.isAssignableFrom(items.type()) ? "set" : "list";
+            case MapShape map -> map.sorted() || map.type() == EnumMap.class ? "sorted map" : "map";
+            case EnumShape _ -> "enum";
+            case RecordShape _ -> "record";
+            case SealedShape _ -> "sealed interface";
+        };
+    }
+
+    private void needsValue(String path, boolean needsOne) {
+        if (needsOne) {
+            parts.computeIfPresent(path, (_, part) -> part.marked(Mark.NEEDS_VALUE));
+        }
+    }
+
+    private void add(String path, Role role, String parent, String type) {
+        add(path, role, parent, type, Optional.empty());
+    }
+
+    private void add(String path, Role role, String parent, String type, Optional<String> sameAs) {
+        parts.put(path, new Part(role, parent, type, sameAs, migrated > 0 ? Set.of(Mark.MIGRATED) : Set.of()));
+        if (parts.size() > MAX_PARTS) {
+            throw new ProgramRefused("the program's saved types have more than " + MAX_PARTS + " parts in all");
+        }
+    }
+}

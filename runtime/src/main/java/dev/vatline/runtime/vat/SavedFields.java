@@ -1,0 +1,121 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.api.Durable;
+import dev.vatline.runtime.bytecode.Initializers;
+import dev.vatline.values.Migrator;
+import dev.vatline.values.RecordShape;
+import dev.vatline.values.Shape;
+import dev.vatline.values.Unknown;
+import dev.vatline.values.UnknownComponents;
+import dev.vatline.values.UnknownScan;
+import dev.vatline.values.ValueException;
+import dev.vatline.values.ValueReader;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an object's saved fields, and brings those of an earlier version up to date. */
+final class SavedFields {
+    private static final @Nullable Object[] NOTHING = {};
+
+    private SavedFields() {}
+
+    static void read(ValueReader in, LiveObject object) {
+        in.startFields();
+        Migrator migration = migration(in, object.type());
+        RecordShape earlier = migration == null ? null : (RecordShape) migration.earlier();
+        @Nullable
+        Object[] taken = earlier == null
+                ? NOTHING
+                : earlier.components().stream().map(Shape::ofAbsent).toArray();
+        ObjectType.Slot[] slots = object.type().slotsInOrder();
+        boolean[] isPresent = new boolean[slots.length];
+        int present = 0;
+        int next = 0;
+        for (String name; (name = in.nextField(next < slots.length ? slots[next].label() : null)) != null; ) {
+            ObjectType.Slot slot =
+                    next < slots.length && slots[next].label().text().equals(name)
+                            ? slots[next]
+                            : object.type().slots().get(name);
+            try {
+                if (earlier != null && earlier.record().names().contains(name)) {
+                    take(in, earlier, earlier.record().names().indexOf(name), taken);
+                } else if (slot == null) {
+                    object.keep(in.unknown(name));
+                } else {
+                    ObjectType.set(slot.field(), object.instance(), in.value(slot.shape()));
+                    isPresent[slot.index()] = true;
+                    present++;
+                    next = slot.index() + 1;
+                }
+            } catch (ValueException error) {
+                throw error.in(SavedState.place(object.type(), name));
+            }
+        }
+        if (present < slots.length) {
+            initialize(object, isPresent, migration != null);
+        }
+        if (migration != null && earlier != null) {
+            migration.run(object.instance(), earlier.record().make(taken));
+        }
+    }
+
+    /** Finds the unknown components in the fields that the class declares. */
+    static void scan(ValueReader in, ObjectType type, Consumer<Unknown> found) {
+        Migrator migration = migration(in, type);
+        List<String> taken = migration == null
+                ? List.of()
+                : ((RecordShape) migration.earlier()).record().names();
+        for (String name; (name = in.nextField()) != null; ) {
+            ObjectType.Slot slot = type.slots().get(name);
+            if (slot == null || taken.contains(name)) {
+                in.skip();
+            } else {
+                new UnknownScan(in, found).item(name, slot.shape());
+            }
+        }
+    }
+
+    /** Null if the fields are in the class's own form. */
+    private static @Nullable Migrator migration(ValueReader in, ObjectType type) {
+        if (in.form() > type.form()) {
+            throw Migrator.laterForm(type.type(), in.form());
+        }
+        return in.form() == type.form() ? null : type.migrations().get(in.form() - 1);
+    }
+
+    /** What a migration takes over is not saved again, so it must know all of it. */
+    private static void take(ValueReader in, RecordShape earlier, int index, @Nullable Object[] taken) {
+        UnknownComponents outer = in.onUnknown(UnknownComponents.REFUSE);
+        taken[index] = in.value(earlier.components().get(index));
+        in.onUnknown(outer);
+    }
+
+    /** Runs the initializers of the fields that were not saved, in Java's order: an ancestor's first. */
+    private static void initialize(LiveObject object, boolean[] isPresent, boolean isMigrating) {
+        ObjectType type = object.type();
+        List<ObjectType.Slot> missing = Arrays.stream(type.slotsInOrder())
+                .filter(slot -> !isPresent[slot.index()])
+                .sorted(Comparator.comparingInt(slot -> ancestors(slot.field().getDeclaringClass())))
+                .toList();
+        for (ObjectType.Slot slot : missing) {
+            try {
+                if (!isMigrating && type.needsConstructor(slot.field())) {
+                    throw ValueException.wrongType(
+                            "the object was saved without it, and only its constructor sets it: add a @Migration");
+                }
+                Object first = Initializers.run(
+                        slot.field(), object.instance(), slot.shape().ofAbsent());
+                ObjectType.set(slot.field(), object.instance(), first);
+            } catch (ValueException error) {
+                throw error.in(SavedState.place(type, slot.label().text()));
+            }
+        }
+    }
+
+    private static int ancestors(Class<?> type) {
+        return type == Durable.class ? 0 : 1 + ancestors(type.getSuperclass());
+    }
+}

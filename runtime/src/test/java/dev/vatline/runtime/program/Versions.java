@@ -1,0 +1,87 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.Scalar;
+import dev.vatline.values.Values;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One object of the class {@code A}, run by whichever version of its program was chosen last. */
+final class Versions {
+    private final List<LoadedProgram> programs = new ArrayList<>();
+    private final Bench bench = new Bench(this::runTurn);
+    private final long object;
+    private Schema saved;
+    private LoadedProgram current;
+
+    Versions(String source) {
+        current = load(source);
+        programs.add(current);
+        saved = Schema.of(current.durableTypes());
+        object = bench.create("app.A");
+    }
+
+    /** A class with no steps, whose method {@code run} has a statement for each case, and then shows an expression. */
+    static String source(String members, String cases, String shown) {
+        return """
+                interface I extends Remote { Promise<String> run(String what); }
+                class A extends Durable<Void> implements I { %s
+                  public Promise<String> run(String what) { switch (what) { %s default -> {} } return Promise.of("" + %s); }
+                }""".formatted(members, cases.replace('\'', '"'), shown.replace('\'', '"'));
+    }
+
+    /** The reasons why the version is refused. If there are none, it runs from now on. */
+    List<String> upgrade(String source) {
+        LoadedProgram next = load(source);
+        Upgrade upgrade = new Upgrade(saved, Schema.of(next.durableTypes()));
+        List<String> problems =
+                upgrade.problems(false).stream().map(Upgrade.Problem::text).toList();
+        if (problems.isEmpty()) {
+            saved = upgrade.merged();
+            programs.add(next);
+            current = next;
+        }
+        return problems;
+    }
+
+    void switchTo(int version) {
+        current = programs.get(version - 1);
+    }
+
+    /** What the turn shows, or why it was parked. */
+    String run(String what) {
+        return shown(turn(what));
+    }
+
+    Turn turn(String what) {
+        return bench.call(object, "run", what);
+    }
+
+    String resume(Act.Await step) {
+        return shown(bench.resume(step));
+    }
+
+    private String shown(Turn turn) {
+        return switch (turn.outcome()) {
+            case Outcome.Failure why -> (turn.isParked() ? "parked: " : "failed: ") + why.type() + ": " + why.message();
+            case Outcome.Data(Value value) -> String.valueOf(Values.decode(value, Scalar.ANY, bench.scope()));
+            case Outcome.Reference reference -> throw new AssertionError(reference);
+        };
+    }
+
+    private Turn runTurn(Delivery delivery) {
+        return new TurnRunner(new TurnScope(delivery).checkingOverwrites(true), current).run(_ -> null);
+    }
+
+    private static LoadedProgram load(String source) {
+        return LoadedProgram.load(Jars.compile(source));
+    }
+}

@@ -1,0 +1,209 @@
+package dev.vatline.runtime.vat;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.runtime.Bench;
+import dev.vatline.wire.Act;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Currency;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What is saved comes back the same, or the turn fails. */
+class SavedValuesTest {
+    interface Script extends Remote {
+        Promise<String> run(String name);
+    }
+
+    interface Steps {
+        void take(Basket basket);
+    }
+
+    record Book(Map<String, Long> prices) {}
+
+    record Basket(List<String> items) {
+        Basket {
+            if (items.size() > 1) {
+                throw new IllegalArgumentException("one item at most");
+            }
+        }
+    }
+
+    record Cents(long amount) {
+        Cents {
+            amount *= 100;
+        }
+    }
+
+    @SuppressWarnings({"UnusedVariable", "IdentityHashMapUsage"}) // The runtime reads its fields, to save them.
+    static final class Store extends Durable<Steps> implements Script, Steps {
+        private final Table<String, List<String>> lists = table();
+        private final Table<String, Book> books = table();
+        private final Table<Cents, Basket> baskets = table();
+        private final Table<Currency, Long> totals = table();
+        private final Map<String, Set<Long>> days = new TreeMap<>();
+        private Basket basket;
+        private Cents cents;
+        private Object anything;
+        private Map<String, Long> map;
+        private Queue<String> queue;
+        private final Set<List<String>> sets = new HashSet<>();
+
+        @Override
+        @SuppressWarnings({"unchecked", "JdkObsolete"})
+        public Promise<String> run(String name) {
+            switch (name) {
+                case "start" -> {
+                    lists.put("k", List.of("a"));
+                    books.put("k", new Book(new TreeMap<>(Map.of("m", 1L))));
+                    days.put("m", new TreeSet<>(Set.of(5L)));
+                    queue = new LinkedList<>(Collections.singleton(null));
+                }
+                case "sorted" -> {
+                    Book book = books.update("k", old -> {
+                        old.prices().put("a", 2L);
+                        return old;
+                    });
+                    days.put("a", Set.of());
+                    days.get("m").add(1L);
+                    return Promise.of(book + " " + days + " " + queue);
+                }
+                case "update" -> {
+                    Currency euro = Currency.getInstance("EUR");
+                    totals.update(euro, 10L, total -> total + 1);
+                    totals.update(euro, total -> total + 1);
+                    lists.update("k", _ -> null);
+                    return Promise.of(totals.read(totals.all(), 9).rows() + " " + lists.containsKey("k"));
+                }
+                case "getChangePut" -> {
+                    List<String> list = lists.get("k");
+                    list.add("b");
+                    lists.put("k", list);
+                    return Promise.of(lists.get("k").toString());
+                }
+                case "changeAfterGet" -> lists.get("k").add("x");
+                case "changeInRecord" -> books.get("k").prices().put("m", 2L);
+                case "changeInPage" ->
+                    lists.read(lists.all(), 1).rows().getFirst().value().set(0, "x");
+                case "changeAfterPut" -> {
+                    List<String> list = new ArrayList<>();
+                    lists.put("k", list);
+                    list.add("y");
+                }
+                case "refusedField" -> basket = overfull();
+                case "refusedStep" -> later().take(overfull());
+                case "changedField" -> cents = new Cents(1);
+                case "changedKey" -> baskets.put(new Cents(1), new Basket(List.of()));
+                case "refusedRow" -> baskets.put(new Cents(0), overfull());
+                case "roundedKey" -> baskets.startingWith(1.5);
+                case "recordAsObject" -> anything = List.of(new Cents(0));
+                case "integerAsObject" -> anything = Map.of("count", 1);
+                case "comparator" -> map = new TreeMap<>(Comparator.reverseOrder());
+                case "accessOrder" -> map = new LinkedHashMap<>(4, 1, true);
+                case "identity" -> map = new IdentityHashMap<>();
+                case "stack" -> queue = Collections.asLifoQueue(new ArrayDeque<>());
+                case "priority" -> queue = new PriorityQueue<>();
+                case "polluted" -> map = (Map<String, Long>) (Map<String, ?>) Map.of("a", "b");
+                case "equalItems" -> {
+                    List<String> item = new ArrayList<>(List.of("a"));
+                    sets.addAll(List.of(item, List.of()));
+                    item.clear();
+                }
+                case "longest" -> {
+                    Duration longest = ChronoUnit.FOREVER.getDuration();
+                    within(longest, newPromise().promise()).take(null);
+                    after(longest).take(null);
+                    schedule(longest, steps -> steps.take(null));
+                    after(Duration.ofSeconds(Long.MIN_VALUE)).take(null);
+                }
+                default -> throw new AssertionError(name);
+            }
+            return Promise.of("done");
+        }
+
+        @Override
+        public void take(Basket taken) {}
+
+        private static Basket overfull() {
+            Basket made = new Basket(new ArrayList<>());
+            made.items().addAll(List.of("a", "b"));
+            return made;
+        }
+    }
+
+    private final Bench bench = Bench.onClassPath();
+    private final long store = bench.create(Store.class.getName());
+
+    @BeforeEach
+    void start() {
+        bench.ask(store, "run", "start");
+    }
+
+    @Test
+    void aSortedCollectionStaysSortedWhateverItIsDeclaredAs() {
+        assertThat(bench.ask(store, "run", "sorted")).isEqualTo("Book[prices={a=2, m=1}] {a=[], m=[1, 5]} [null]");
+    }
+
+    @Test
+    void aRowIsChangedByPutOrUpdate() {
+        assertThat(bench.ask(store, "run", "getChangePut")).isEqualTo("[a, b]");
+        assertThat(bench.ask(store, "run", "update")).isEqualTo("[Row[key=EUR, value=12]] false");
+    }
+
+    @Test
+    void aDelayCanBeAnyDuration() {
+        assertThat(Bench.acts(bench.call(store, "run", "longest"), Act.Await.class))
+                .extracting(Act.Await::deadlineMillis)
+                .containsExactly(Act.Await.NEVER, Act.Await.NEVER, Act.Await.NEVER, Bench.NOW_MILLIS);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            changeAfterGet  | UnsavedChange: a value of table lists was changed
+            changeInRecord  | UnsavedChange: a value of table books was changed
+            changeInPage    | UnsavedChange
+            changeAfterPut  | UnsavedChange
+            refusedField    | field Store.basket: Basket refused its components: one item at most
+            refusedRow      | Basket refused its components
+            refusedStep     | argument 1 of Steps.take: Basket refused its components
+            changedField    | the constructor of Cents would change amount
+            changedKey      | the constructor of Cents would change amount
+            roundedKey      | expected a whole number in a key
+            recordAsObject  | this Cents would not come back the same
+            integerAsObject | this Integer would not come back the same
+            comparator      | with a comparator is not a value
+            accessOrder     | order of access
+            identity        | this IdentityHashMap would not come back the same
+            stack           | use an ArrayDeque
+            priority        | would lose its order
+            polluted        | expected Long, but got String
+            equalItems      | have become equal
+            """)
+    void whatWouldNotComeBackTheSameFailsTheTurn(String script, String message) {
+        assertThatThrownBy(() -> bench.ask(store, "run", script)).hasMessageContaining(message);
+        assertThat(bench.ask(store, "run", "getChangePut")).isEqualTo("[a, b]");
+    }
+}

@@ -1,0 +1,91 @@
+package dev.vatline.values;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.util.Set;
+
+/** Reads a number as another kind, or refuses it if that would change it. */
+final class Numbers {
+    /** JSON has no numbers for these. */
+    private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+
+    /** The digits of the largest number, with room for a sign, a point and an exponent. */
+    private static final int LONGEST_TEXT_CHARS = 1300;
+
+    private Numbers() {}
+
+    static Number number(ValueReader in) {
+        if (in.token() != Token.WHOLE) {
+            in.expect(Token.FRACTION, "a number");
+        }
+        return in.cbor().number();
+    }
+
+    /** JavaScript has no decimals, so one can also be text. */
+    static BigDecimal decimal(ValueReader in) {
+        if (in.token() != Token.TEXT) {
+            return decimal(number(in));
+        }
+        String text = in.text();
+        try {
+            if (text.length() <= LONGEST_TEXT_CHARS) {
+                return Cbor.bounded(new BigDecimal(text));
+            }
+        } catch (NumberFormatException _) {
+            throw notADecimal(text);
+        }
+        throw notADecimal(text);
+    }
+
+    static Double asDouble(ValueReader in) {
+        Number number = floating(in);
+        Double nearest = number.doubleValue();
+        requireSame(number, nearest);
+        return nearest;
+    }
+
+    static Float asFloat(ValueReader in) {
+        Number number = floating(in);
+        Float nearest = number.floatValue();
+        requireSame(number, nearest);
+        return nearest;
+    }
+
+    private static Number floating(ValueReader in) {
+        return in.token() == Token.TEXT && NOT_FINITE.contains(in.text()) ? Double.valueOf(in.text()) : number(in);
+    }
+
+    /** A decimal such as 0.1 is the same as its nearest binary number if that is printed with the same digits. */
+    private static void requireSame(Number given, Number nearest) {
+        boolean isSame;
+        if (given instanceof Double || given instanceof Float) {
+            isSame = Double.compare(given.doubleValue(), nearest.doubleValue()) == 0;
+        } else if (Double.isInfinite(nearest.doubleValue())) {
+            isSame = false;
+        } else {
+            BigDecimal digits = decimal(given);
+            BigDecimal rounded = new BigDecimal(nearest.doubleValue()).round(new MathContext(digits.precision()));
+            isSame = digits.compareTo(rounded) == 0 || digits.compareTo(new BigDecimal(nearest.toString())) == 0;
+        }
+        if (!isSame) {
+            throw ValueException.wrongType("the number " + Values.quote(given.toString()) + " does not fit in "
+                    + nearest.getClass().getSimpleName() + ": it would become " + nearest);
+        }
+    }
+
+    private static BigDecimal decimal(Number number) {
+        return switch (number) {
+            case BigDecimal decimal -> decimal;
+            case BigInteger whole -> new BigDecimal(whole);
+            case Long whole -> BigDecimal.valueOf(whole);
+            // JSON's -0.0 has no other form.
+            case Double zero when zero == 0 -> BigDecimal.ZERO;
+            default -> throw ValueException.wrongType("expected an exact decimal, but got a floating-point number");
+        };
+    }
+
+    private static ValueException notADecimal(String text) {
+        return ValueException.wrongType("expected a decimal, but got the text " + Values.quote(text));
+    }
+}

@@ -1,0 +1,194 @@
+package dev.vatline.values;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
+import dev.vatline.api.spi.Ready;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a value which has been written would be read back the same, as its declared type. */
+public final class RoundTrip {
+    private static final Set<Class<?>> PLAIN_TYPES = Set.of(
+            String.class,
+            Boolean.class,
+            Long.class,
+            Float.class,
+            Double.class,
+            BigInteger.class,
+            BigDecimal.class,
+            byte[].class);
+
+    private RoundTrip() {}
+
+    /** Throws a {@link ValueException} if not. Writing comes first, since it refuses a value that contains itself. */
+    public static void require(@Nullable Object value, Shape shape) {
+        // The usual shapes are told apart here, since a switch on types costs more than their checks.
+        if (shape instanceof RecordShape record && value != null) {
+            record(as(record.type(), value, shape), record);
+        } else if (value != null
+                && !(shape instanceof Shape.Primitive)
+                && !(shape instanceof Scalar scalar && scalar.type() == value.getClass())) {
+            requireOther(value, shape);
+        }
+    }
+
+    private static void requireOther(Object value, Shape shape) {
+        switch (shape) {
+            case Scalar scalar when scalar == Scalar.ANY -> plain(value);
+            case Scalar scalar -> as(scalar.type(), value, shape);
+            case EnumShape constants -> as(constants.type(), value, shape);
+            case SealedShape sealed -> {
+                as(sealed.type(), value, shape);
+                if (value instanceof Record) {
+                    require(
+                            value,
+                            Objects.requireNonNull(sealed.cases()
+                                    .get(RecordType.of(value.getClass()).tag())));
+                }
+            }
+            case Shape.OptionalOf(Shape content) ->
+                require(((Optional<?>) as(Optional.class, value, shape)).orElse(null), content);
+            case ItemsShape items -> items(as(items.type(), value, shape), items.item());
+            case MapShape map -> entries((Map<?, ?>) as(map.type(), value, shape), map.key(), map.value());
+            case Shape.PromiseOf(Shape content) -> {
+                if (as(Promise.class, value, shape) instanceof Ready.Fulfilled<?> settled) {
+                    require(settled.value(), content);
+                }
+            }
+            case Shape.RemoteOf _ -> {
+                if (as(Remote.class, value, shape) instanceof Ready.Fulfilled<?> settled
+                        && !(settled.value() instanceof Remote)) {
+                    throw ValueException.wrongType("expected a reference, but got a value");
+                }
+            }
+            case Shape.ResolverOf _ -> as(Resolver.class, value, shape);
+            case Shape.Primitive _, RecordShape _ -> throw new AssertionError(shape);
+        }
+    }
+
+    /** An unchecked cast can put anything in a collection. */
+    private static Object as(Class<?> type, Object value, Shape shape) {
+        if (!type.isInstance(value)) {
+            throw ValueException.wrongType("expected " + shape.describe() + ", but got "
+                    + value.getClass().getSimpleName());
+        }
+        return value;
+    }
+
+    /** Reading runs the constructor again, on components that may have been changed since it accepted them. */
+    private static void record(Object value, RecordShape shape) {
+        RecordType type = shape.record();
+        List<Shape> shapes = shape.components();
+        @Nullable Object[] components = new Object[shapes.size()];
+        for (int i = 0; i < components.length; i++) {
+            components[i] = type.component(value, i);
+            try {
+                require(components[i], shapes.get(i));
+            } catch (ValueException error) {
+                throw error.in(shape.describe() + "." + type.names().get(i));
+            }
+        }
+        Object again = type.make(components);
+        for (int i = 0; i < components.length; i++) {
+            if (!isSame(components[i], type.component(again, i))) {
+                throw ValueException.unsupported("the constructor of " + shape.describe() + " would change "
+                        + type.names().get(i) + " each time that it is read: convert it in a static method instead");
+            }
+        }
+    }
+
+    /** A constructor may copy its components, and a copy of a queue or an array is not equal to it. */
+    private static boolean isSame(@Nullable Object one, @Nullable Object other) {
+        return Objects.equals(one, other)
+                || Objects.deepEquals(one, other)
+                || (one instanceof Collection<?> items
+                        && other instanceof Collection<?> copies
+                        && Arrays.deepEquals(items.toArray(), copies.toArray()));
+    }
+
+    private static void items(Object value, Shape item) {
+        if (value instanceof Queue && !(value instanceof Deque)) {
+            throw wouldChange(value, "use an ArrayDeque");
+        } else if (value instanceof Set<?> set) {
+            requireDistinct(set, set instanceof SortedSet, item);
+        }
+        if (value instanceof Collection<?> items) {
+            items.forEach(one -> require(one, item));
+        } else if (value instanceof Object[] array) {
+            items(Arrays.asList(array), item);
+        }
+    }
+
+    private static void entries(Map<?, ?> map, Shape key, Shape value) {
+        if (map instanceof IdentityHashMap || map instanceof WeakHashMap) {
+            throw wouldChange(map, "use a HashMap");
+        } else if (map instanceof LinkedHashMap<?, ?> linked && isInAccessOrder(linked)) {
+            throw wouldChange(map, "it would stop following the order of access, so remove and put a key instead");
+        }
+        requireDistinct(map.keySet(), map instanceof SortedMap, key);
+        map.forEach((itsKey, itsValue) -> {
+            require(itsKey, key);
+            require(itsValue, value);
+        });
+    }
+
+    /** The class does not say, so this tries it: on a copy, if the map has too few keys to show an order. */
+    @SuppressWarnings({"unchecked", "ReferenceEquality", "NonApiType"})
+    private static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
+        LinkedHashMap<Object, Object> tried = (LinkedHashMap<Object, Object>) (map.size() < 2 ? map.clone() : map);
+        if (map.size() < 2) {
+            tried.put(RoundTrip.class, "");
+            tried.put(Shape.class, "");
+        }
+        Object first = tried.sequencedKeySet().getFirst();
+        var _ = tried.get(first);
+        return tried.sequencedKeySet().getFirst() != first;
+    }
+
+    /** Items that were changed inside a set can have become equal, or have left their order. */
+    private static void requireDistinct(Set<?> set, boolean isSorted, Shape item) {
+        if (isSorted && !item.hasNaturalOrder()) {
+            throw wouldChange(set, "declare its items or keys as a type that is Comparable");
+        }
+        boolean canChange = !(item instanceof Scalar || item instanceof EnumShape || item instanceof Shape.RemoteOf);
+        if (canChange && (isSorted ? new TreeSet<>(new ArrayList<>(set)) : new HashSet<>(set)).size() < set.size()) {
+            throw ValueException.unsupported("two items of a set, or two keys of a map, have become equal");
+        }
+    }
+
+    private static void plain(Object value) {
+        if (value instanceof List<?>) {
+            items(value, Scalar.ANY);
+        } else if (value instanceof Map<?, ?> map && !(map instanceof SortedMap)) {
+            entries(map, Scalar.STRING, Scalar.ANY);
+        } else if (!PLAIN_TYPES.contains(value.getClass())
+                && !(value instanceof Resolver)
+                && !(value instanceof Remote && !(value instanceof Ready.Fulfilled))) {
+            throw wouldChange(value, "where the declared type is Object, only plain data is saved. Declare its type");
+        }
+    }
+
+    private static ValueException wouldChange(Object value, String advice) {
+        return ValueException.unsupported(
+                "this " + value.getClass().getSimpleName() + " would not come back the same: " + advice);
+    }
+}

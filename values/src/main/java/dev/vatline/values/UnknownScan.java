@@ -1,0 +1,77 @@
+package dev.vatline.values;
+
+import dev.vatline.wire.Value;
+import java.util.function.Consumer;
+
+/** Finds all that a declared type does not know in a saved value, without making any object of it. */
+public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
+    public static void of(Value value, Shape shape, Consumer<Unknown> found) {
+        ValueReader.read(value, in -> {
+            new UnknownScan(in, found).item("its value", shape);
+            return shape;
+        });
+    }
+
+    /** Scans the current item. If it is of a later form or another kind than the shape's, all of it is unknown. */
+    public void item(String name, Shape shape) {
+        if (in.isNull() || in.isReference()) {
+            return;
+        }
+        switch (shape) {
+            case Shape.OptionalOf(Shape content) -> item(name, content);
+            case Shape.PromiseOf(Shape value) -> item(name, value);
+            case ItemsShape items
+            when in.token() == Token.LIST -> {
+                while (in.nextItem()) {
+                    item(name, items.item());
+                }
+            }
+            case MapShape map when in.token() == Token.LIST || in.token() == Token.FIELDS -> entries(name, map);
+            case SealedShape sealed -> {
+                Shape chosen = sealed.caseAt(in);
+                if (chosen == null) {
+                    found.accept(in.unknown(name));
+                } else {
+                    item(name, chosen);
+                }
+            }
+            case RecordShape record -> components(name, record);
+            default -> in.skip();
+        }
+    }
+
+    private void entries(String name, MapShape map) {
+        if (in.token() == Token.FIELDS) {
+            while (in.nextField() != null) {
+                item(name, map.value());
+            }
+            return;
+        }
+        while (in.nextItem()) {
+            in.startList();
+            for (Shape part = map.key(); in.nextItem(); part = map.value()) {
+                item(name, part);
+            }
+        }
+    }
+
+    private void components(String name, RecordShape record) {
+        RecordType type = record.record();
+        if (in.form() < type.form()) {
+            // A migration reads all of it, or refuses it.
+            in.skip();
+        } else if (in.form() > type.form() || in.token() != Token.FIELDS) {
+            found.accept(in.unknown(name));
+        } else {
+            int index = -1;
+            for (String field; (field = in.nextField(type.label(index + 1))) != null; ) {
+                index = type.names().indexOf(field);
+                if (index >= 0) {
+                    item(field, record.components().get(index));
+                } else if (in.token() != Token.NULL && !field.equals(Cbor.TYPE_FIELD)) {
+                    found.accept(in.unknown(field));
+                }
+            }
+        }
+    }
+}
