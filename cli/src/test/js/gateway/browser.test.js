@@ -2,9 +2,10 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
+import { connect as connectTo, createServer as createRelay } from "node:net";
 import { test } from "node:test";
 import { startBrowser } from "../browser.js";
-import { token, webs } from "./cluster.js";
+import { session, token, webs } from "./cluster.js";
 
 /**
  * Runs in the page.
@@ -37,7 +38,8 @@ async function useVats({ web, secret, library }) {
   };
 }
 
-test("a page from another origin calls vats, and is called", async (t) => {
+/** @param {import("node:test").TestContext} t */
+async function openPage(t) {
   const library = readFileSync(new URL(import.meta.resolve("capnweb")));
   const server = createServer((request, response) => {
     const isLibrary = request.url === "/capnweb.js";
@@ -50,7 +52,11 @@ test("a page from another origin calls vats, and is called", async (t) => {
   t.after(() => browser.close());
   const page = await browser.newPage();
   await page.goto(`http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}/`);
+  return page;
+}
 
+test("a page from another origin calls vats, and is called", async (t) => {
+  const page = await openPage(t);
   const results = await page.evaluate(useVats, { web: webs[0], secret: token, library: "/capnweb.js" });
 
   assert.deepEqual(results, {
@@ -61,4 +67,77 @@ test("a page from another origin calls vats, and is called", async (t) => {
     plain: { result: 3 },
   });
   assert.equal(await page.title(), "called by a vat");
+});
+
+/**
+ * A TCP relay to the nodes, each connection to the next node. While `drops()` says so, it closes a connection in place of
+ * passing an answer on.
+ * @param {import("node:test").TestContext} t
+ * @param {() => Promise<boolean>} drops
+ */
+async function relay(t, drops) {
+  let connections = 0;
+  const server = createRelay((browser) => {
+    const { hostname, port } = new URL(webs[connections++ % webs.length]);
+    const node = connectTo(Number(port), hostname);
+    for (const socket of [browser, node]) {
+      socket.on("error", () => {}).on("close", () => [browser, node].map((each) => each.destroy()));
+    }
+    browser.pipe(node);
+    node.on("data", async (answer) => {
+      node.pause();
+      if (await drops()) {
+        browser.destroy();
+      } else {
+        browser.write(answer);
+        node.resume();
+      }
+    });
+  }).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  return `https://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+}
+
+/**
+ * Runs in the page.
+ * @param {{web: string, secret: string, library: string, path: string, item: string}} given
+ */
+async function addOnce({ web, secret, library, path, item }) {
+  const { newHttpBatchRpcSession } = await import(library);
+  const request = new Request(web + path, { headers: { authorization: `Bearer ${secret}` } });
+  if (path === "/rpc") {
+    return newHttpBatchRpcSession(request)
+      .lookup("play-2")
+      .add(item)
+      .then(
+        () => "ran",
+        (/** @type {{type: string, certainty: string}} */ error) => `${error.type} ${error.certainty}`,
+      );
+  }
+  const body = JSON.stringify({ vat: "play-2", method: "add", arguments: [item] });
+  const { error } = await (await fetch(request, { method: "POST", body })).json();
+  return error ? `${error.type} ${error.certainty}` : "ran";
+}
+
+test("a POST that the browser sends again by itself does not run twice, on any node", async (t) => {
+  const page = await openPage(t);
+  const play = session(t).lookup("play-2");
+  const times = async (/** @type {string} */ item) =>
+    (await play.items()).filter((/** @type {unknown} */ each) => each === item).length;
+  /** @type {string | null} */
+  let unanswered = null;
+  const web = await relay(t, async () => {
+    const hasRun = unanswered !== null && (await times(unanswered)) > 0;
+    unanswered = hasRun ? null : unanswered;
+    return hasRun;
+  });
+  for (const path of ["/rpc", "/call"]) {
+    const add = (/** @type {string} */ item) =>
+      page.evaluate(addOnce, { web, secret: token, library: "/capnweb.js", path, item });
+    assert.deepEqual([await add(`meant ${path}`), await add(`meant ${path}`)], ["ran", "ran"]);
+    unanswered = `dropped ${path}`;
+    const outcome = await add(unanswered);
+    assert.deepEqual([await times(`meant ${path}`), await times(`dropped ${path}`), outcome], [2, 1, "Resent UNKNOWN"]);
+  }
 });

@@ -270,3 +270,102 @@ test("a message that breaks the protocol ends its session with the reason", asyn
     assert.match(await answer, /^\["abort",.*BadMessage/);
   }
 });
+
+test("whatever comes back can be sent again", async (t) => {
+  const play = fresh(session(t));
+  const samples = await Promise.all(range(200).map((seed) => play.sample(seed)));
+  const verdicts = await Promise.all(samples.map((sample, seed) => play.isSample(seed, sample)));
+  assert.deepEqual(
+    samples.filter((_, seed) => !verdicts[seed]),
+    [],
+  );
+});
+
+test("what would be changed is refused by name, and the session goes on", async (t) => {
+  const vats = session(t);
+  const play = fresh(vats);
+  /** @type {[PromiseLike<unknown>, RegExp][]} */
+  const refusals = [
+    [play.invoice({ amount: 1, due: new Date(), dew: 1 }), /dew/],
+    [play.invoice({ due: new Date() }), /amount/],
+    [play.sum(2 ** 53 + 2, 0), /whole number/],
+    [play.sum(2n ** 63n, 0), /does not fit/],
+    [play.echo("\ud800"), /surrogate/],
+    [play.echo({ "\ud800": 1 }), /surrogate/],
+    [play["\ud800"](), /surrogate/],
+    [vats.lookup("\ud800"), /surrogate/],
+    [vats["\ud800"](), /no method/],
+  ];
+  for (const [promise, message] of refusals) {
+    const error = await failure(promise);
+    assert.match(error.message, message);
+    assert.equal(error.certainty, "NOT_RUN");
+  }
+  assert.equal(await play.sum(2n ** 53n + 2n, 1), 2n ** 53n + 3n);
+});
+
+test("an error keeps its message whatever else it has, and what it had is released", async (t) => {
+  const play = fresh(session(t));
+  const inside = new Recorder();
+  const odd = { url: new URL("https://localhost/"), at: new Date(Number.NaN), data: new Float64Array(1), inside };
+  const errors = [
+    [Object.assign(new RangeError("too far"), odd), "RangeError too far THREW"],
+    [new Error("outer", { cause: Object.assign(new Error("inner"), { headers: new Headers() }) }), "Error outer THREW"],
+    [Object.assign(new Error(), { name: 7, message: 404 }), "Error 404 THREW"],
+    [Object.assign(new Error("lost"), { type: "VatEnded", certainty: "UNKNOWN" }), "VatEnded lost UNKNOWN"],
+    [{ message: "plain", url: odd.url }, "Error plain THREW"],
+    [42, "Error 42 THREW"],
+  ];
+  class Thrower extends RpcTarget {
+    /** @param {number} index */
+    add(index) {
+      throw errors[index][0];
+    }
+  }
+  for (const [index, [, expected]] of errors.entries()) {
+    const error = await failure(play.tell(new Thrower(), index));
+    assert.equal(`${error.type} ${error.message} ${error.certainty}`, expected);
+  }
+  const passed = new Recorder();
+  assert.equal((await play.echo(Object.assign(new Error("a value"), { ...odd, inside: passed }))).message, "a value");
+  await until(() => passed.isDisposed);
+});
+
+test("references inside a refused value are released", async (t) => {
+  const vats = session(t);
+  const play = fresh(vats);
+  class Giver extends RpcTarget {
+    /** @param {unknown} gift */
+    constructor(gift) {
+      super();
+      this.gift = gift;
+    }
+
+    add() {
+      return this.gift;
+    }
+  }
+  /** @type {((inside: Recorder) => PromiseLike<unknown>)[]} */
+  const refusals = [
+    (inside) => play.echo([inside, new URL("https://localhost/")]),
+    (inside) => play.echo([inside, "\ud800"]),
+    (inside) => play.echo([inside, play.refuse("no")]),
+    (inside) => play.echo({ inside, valueOf: 1 }),
+    (inside) => play.sum(inside, 1),
+    (inside) => play.nothing(inside),
+    (inside) => play(inside),
+    (inside) => vats.nothing(inside),
+    (inside) => vats.lookup(inside),
+    (inside) => play.tell(new Giver([inside, new URL("https://localhost/")]), 0),
+    (inside) => play.tell(new Giver([inside, "\ud800"]), 0),
+    (inside) => play.tell(new Recorder(), { inside, valueOf: 1 }),
+    (inside) => play.echo(new ReadableStream({ start: (stream) => stream.enqueue(inside) })),
+  ];
+  for (const refusal of refusals) {
+    const inside = new Recorder();
+    await failure(refusal(inside));
+    const deadline = Date.now() + 20_000;
+    await until(() => inside.isDisposed || Date.now() > deadline);
+    assert.ok(inside.isDisposed, String(refusal));
+  }
+});

@@ -82,6 +82,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        String encoding = System.getProperty("sun.jnu.encoding");
+        if (!"UTF-8".equals(encoding) && String.join("", arguments).contains("\uFFFD")) {
+            System.err.println("vatline: an argument is not text in " + encoding + ": set LC_ALL to a UTF-8 locale");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         System.exit(commandLine(arguments).execute(arguments));
     }
 

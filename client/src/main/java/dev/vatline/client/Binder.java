@@ -47,7 +47,7 @@ final class Binder {
         boolean usable = survey(draft);
         boolean bound = !usable || bindUsable(draft);
         if (!usable) {
-            refuse(draft, Failures.USES_RELEASED);
+            refuse(draft, draft.once == null ? Failures.USES_RELEASED : Failures.USES_RELEASED.asUnknown());
             intake.finished(draft.sizeBytes());
         }
         missing.clear();
@@ -104,7 +104,10 @@ final class Binder {
         Draft.Once once = draft.once;
         outbox.add(
                 acts,
-                once == null ? null : new FromClient.Once(once.key(), once.result().claim.kernelName),
+                once == null
+                        ? null
+                        : new FromClient.Once(
+                                once.key(), once.result().claim.kernelName, Fingerprinter.of(draft, once.result())),
                 draft.trace,
                 bytes,
                 new Outbox.Fate() {
@@ -213,7 +216,7 @@ final class Binder {
     }
 
     /** A call on a result that has left the kernel goes to the object that it resolved to. */
-    private static Held targetOf(Draft.Call call) {
+    static Held targetOf(Draft.Call call) {
         Held target = call.target();
         return !target.isBound() && !target.claim.givenUp && target.outcome() instanceof Outcome.Reference
                 ? target.inside.getFirst()
@@ -249,6 +252,7 @@ final class Binder {
         for (Draft.Step step : draft.steps) {
             if (step instanceof Draft.Call call && call.result() != null) {
                 holdings.unbind(call.result());
+                call.result().settle(failure);
                 observed = true;
             } else if (step instanceof Draft.AwaitRoom room) {
                 holdings.unbind(room.promise());

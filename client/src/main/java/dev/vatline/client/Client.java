@@ -179,7 +179,8 @@ public final class Client implements Directory, AutoCloseable {
     /**
      * As {@link #together}, unless the session has already seen the key. Then the calls are skipped, and the result is
      * that of the first request. In a {@linkplain ClientOptions#named lasting session} this makes it safe for a restarted
-     * process to send again whatever it is not sure of.
+     * process to send again whatever it is not sure of. If the first request had other targets, methods or arguments, the
+     * result fails with {@code KeyReused}.
      */
     public <R extends Remote> R once(String key, Supplier<R> block) {
         ClientOptions.checkKey("an idempotency key", key);

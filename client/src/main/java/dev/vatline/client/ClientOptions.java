@@ -96,6 +96,9 @@ public record ClientOptions(
     }
 
     static void checkKey(String what, String key) {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(key)) {
+            throw new IllegalArgumentException(what + " has half of a surrogate pair");
+        }
         int bytes = key.getBytes(StandardCharsets.UTF_8).length;
         if (bytes == 0 || bytes > Limits.KEY_BYTES) {
             throw new IllegalArgumentException(what + " must have 1 to " + Limits.KEY_BYTES + " bytes, not " + bytes);

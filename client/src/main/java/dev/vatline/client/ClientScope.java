@@ -122,6 +122,14 @@ final class ClientScope implements Scope {
         return export != null && export.name == name;
     }
 
+    /** The call has returned, so it must not look like one that was refused or undone. */
+    @Override
+    public RuntimeException unreadable(RuntimeException cause) {
+        return Outcomes.toFailure(Failures.unknown(
+                "UnreadableResult",
+                "the call returned, but this client cannot read its result: " + cause.getMessage()));
+    }
+
     @Override
     public String origin() {
         return Failures.ORIGIN;

@@ -89,7 +89,7 @@ final class Draft implements Work {
     void breakResults(Outcome.Failure failure) {
         for (Step step : steps) {
             if (step instanceof Call call && call.result != null) {
-                call.result.settle(once == null ? failure : perhapsRunEarlier(failure));
+                call.result.settle(once == null ? failure : failure.asUnknown());
             } else if (step instanceof AwaitRoom room) {
                 room.promise.settle(failure);
             } else if (step instanceof MakePromise(Held promise, Held resolver)) {
@@ -97,9 +97,5 @@ final class Draft implements Work {
                 resolver.claim.givenUp = true;
             }
         }
-    }
-
-    private static Outcome.Failure perhapsRunEarlier(Outcome.Failure failure) {
-        return new Outcome.Failure(Outcome.Certainty.UNKNOWN, failure.type(), failure.message(), failure.origin());
     }
 }

@@ -47,6 +47,9 @@ final class Held implements Handle {
     /** Whether anyone else can know its name, or a promise that it resolved through. A result that is not shared leaves the kernel as soon as it settles. */
     boolean shared = true;
 
+    /** Whether it is a promise or a resolver that the program made itself. */
+    boolean isOwn;
+
     /** The handles for the references of its outcome, in their order. Set before the outcome. */
     List<Held> inside = List.of();
 

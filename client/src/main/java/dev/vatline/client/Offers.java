@@ -48,6 +48,8 @@ final class Offers {
     <T extends @Nullable Object> Deferred<T> newPromise() {
         Held promise = scope.holdings.make(Names.Kind.PROMISE);
         Held resolver = scope.holdings.make(Names.Kind.RESOLVER);
+        promise.isOwn = true;
+        resolver.isOwn = true;
         if (scope.caller().block == null) {
             scope.pace();
         }

@@ -90,7 +90,7 @@ class ConnectionsTest {
     @Test
     void aRestoredLastingSessionGetsAWholeLifetimeAndNoMore() {
         long lifeMillis = Settings.DEFAULT.lastingSessionMillis();
-        rows.insert(Restored.row().key(), Restored.row().value());
+        rows.insert(Restored.row(0).key(), Restored.row(0).value());
         open();
 
         kernel.setTime(lifeMillis - 1, lifeMillis - 1);

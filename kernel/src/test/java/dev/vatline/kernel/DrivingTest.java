@@ -187,7 +187,7 @@ class DrivingTest {
     @Test
     void aRestoredKernelEndsTheSessionsThatItFinds() {
         assertThat(kernel.census().sessions()).isOne();
-        rows.insert(Restored.row().key(), Restored.row().value());
+        rows.insert(Restored.row(0).key(), Restored.row(0).value());
         open(10_000, 0);
         finish();
 

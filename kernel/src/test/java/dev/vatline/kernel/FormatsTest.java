@@ -32,6 +32,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
@@ -133,7 +134,12 @@ class FormatsTest {
                 new Act.AwaitRoom(OBJECT, PROMISE));
         List<FromClient> messages = List.of(
                 new FromClient.Attach("session", true, -3, false, 4),
-                new FromClient.Request(5, acts, new FromClient.Once("key", PROMISE), TRACE),
+                new FromClient.Request(
+                        5,
+                        acts,
+                        new FromClient.Once(
+                                "key", PROMISE, new Fingerprint(-5, 6, List.of(new Fingerprint.Mention(-7, PROMISE)))),
+                        TRACE),
                 new FromClient.Acknowledge(6),
                 new FromClient.Leave());
 

@@ -14,6 +14,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** A turn or a request that breaks a rule gets a clear error, and none of it takes effect. */
 class RulesTest {
+    private static final Fingerprint ANY = new Fingerprint(0, 0, List.of());
     private static final Value MESSAGE = value("hello");
 
     private final Script script = new Script();
@@ -174,18 +176,18 @@ class RulesTest {
     @Test
     void anIdempotentRequestMustMakeItsResultAndKeepNothingElse() {
         long result = client.line.fresh(Names.Kind.PROMISE);
-        assertThat(client.refusal(new FromClient.Once("key", result), new Act.Send(ann, MESSAGE, result)))
+        assertThat(client.refusal(new FromClient.Once("key", result, ANY), new Act.Send(ann, MESSAGE, result)))
                 .isNotNull();
-        assertThat(client.refusal(new FromClient.Once("key", ann), new Act.Keep(ann)))
+        assertThat(client.refusal(new FromClient.Once("key", ann, ANY), new Act.Keep(ann)))
                 .isNotNull();
         long earlier = client.makePromise().promise();
         assertThat(client.refusal(
-                        new FromClient.Once("key", earlier),
+                        new FromClient.Once("key", earlier, ANY),
                         new Act.Send(ann, MESSAGE, Names.NONE),
                         new Act.Keep(earlier)))
                 .isNotNull();
         long next = client.line.fresh(Names.Kind.PROMISE);
-        FromClient.Once tooLong = new FromClient.Once("k".repeat(Limits.KEY_BYTES + 1), next);
+        FromClient.Once tooLong = new FromClient.Once("k".repeat(Limits.KEY_BYTES + 1), next, ANY);
         assertThat(errorOf(client.refusal(tooLong, new Act.Send(ann, MESSAGE, next), new Act.Keep(next))))
                 .isEqualTo("TooLarge");
         script.settle();

@@ -13,6 +13,7 @@ import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
 import java.util.List;
@@ -148,7 +149,9 @@ class SessionsTest {
     private void callOnce() {
         long result = client.line.fresh(Names.Kind.PROMISE);
         client.refusal(
-                new FromClient.Once("key", result), new Act.Send(ann, value("pay"), result), new Act.Keep(result));
+                new FromClient.Once("key", result, new Fingerprint(0, 0, List.of())),
+                new Act.Send(ann, value("pay"), result),
+                new Act.Keep(result));
         assertThat(client.await(result)).isEqualTo(Outcome.Data.NOTHING);
     }
 

@@ -27,6 +27,11 @@ public sealed interface Outcome {
             return new Failure(Certainty.NOT_RUN, type, message, origin);
         }
 
+        /** This failure as the result of a request that an earlier attempt may have run. */
+        public Failure asUnknown() {
+            return new Failure(Certainty.UNKNOWN, type, message, origin);
+        }
+
         /** This failure as the result of a call that did run, and returned the failed promise. */
         public Failure asRan() {
             return certainty == Certainty.NOT_RUN ? new Failure(Certainty.THREW, type, message, origin) : this;

@@ -1,9 +1,11 @@
 package dev.vatline.cli.programs;
 
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.cli.Json;
 import dev.vatline.client.Client;
+import dev.vatline.gateway.call.Chain;
 import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.values.References;
 import java.util.ArrayList;
@@ -43,20 +45,31 @@ public final class CallCommand extends Connected {
     @Override
     void run(Client client) {
         // One request, so that a mistake in a later argument sends nothing.
-        Promise<?> result = client.together(() -> {
-            Promise<?> target = Promise.of(client.lookup(vat, Remote.class));
-            for (List<String> rest = words; ; ) {
+        List<Promise<?>> ends = client.together(() -> {
+            List<Promise<?>> results = new ArrayList<>();
+            Remote target = client.lookup(vat, Remote.class);
+            for (List<String> rest = words; ; target = results.getLast()) {
                 int end = rest.contains(THEN) ? rest.indexOf(THEN) : rest.size();
                 if (end == 0) {
                     throw new IllegalArgumentException("a method's name is missing beside 'then'");
                 }
-                target = References.call(target, rest.getFirst(), JsonValues.parse(rest.subList(1, end), client));
+                results.add(References.call(target, rest.getFirst(), JsonValues.parse(rest.subList(1, end), client)));
                 if (end == rest.size()) {
-                    return target;
+                    return List.of(results.getFirst(), results.getLast());
                 }
                 rest = rest.subList(end + 1, rest.size());
             }
         });
-        System.out.println(Json.harmless(JsonValues.show(await(client, result))));
+        var chain = new Chain(ends.getFirst(), ends.getLast());
+        for (Promise<?> awaited = chain.awaited(); awaited != null; awaited = chain.awaited()) {
+            try {
+                await(client, awaited);
+            } catch (Failure failure) {
+                if (!awaited.isSettled()) {
+                    throw failure;
+                }
+            }
+        }
+        System.out.println(Json.harmless(JsonValues.show(chain.result())));
     }
 }

@@ -7,14 +7,21 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.cli.web.Sample;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.simulator.World;
 import dev.vatline.values.References;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class JsonValuesTest {
@@ -22,12 +29,26 @@ class JsonValuesTest {
 
     interface Office extends Remote {
         Promise<Invoice> echo(Invoice invoice);
+
+        Promise<Sample> sample(long seed);
+
+        Promise<Boolean> isSample(long seed, Sample sample);
     }
 
     static final class Clerk extends Durable<Void> implements Office {
         @Override
         public Promise<Invoice> echo(Invoice invoice) {
             return Promise.of(invoice);
+        }
+
+        @Override
+        public Promise<Sample> sample(long seed) {
+            return Promise.of(Sample.of(seed));
+        }
+
+        @Override
+        public Promise<Boolean> isSample(long seed, Sample sample) {
+            return Promise.of(sample.equals(Sample.of(seed)));
         }
     }
 
@@ -51,5 +72,53 @@ class JsonValuesTest {
                 .containsExactly("ann", "12 High St", "", "007", "5", 5, null);
         assertThatThrownBy(() -> JsonValues.parse(List.of("{payee: 1}"), client))
                 .hasMessageContaining("is not valid JSON");
+    }
+
+    @Test
+    void whateverIsShownCanBeSentBackWithItsKeysInAnyOrder() {
+        Remote office = client.create("office", Office.class, Blueprint.of(Clerk.class));
+        for (long seed = 0; seed < 300; seed++) {
+            String shown = JsonValues.show(client.await(References.call(office, "sample", List.of(seed))));
+            List<?> arguments = JsonValues.parse(List.of(String.valueOf(seed), shown), client);
+            Object reordered = shuffled(arguments, new Random(seed));
+            assertThat(client.await(References.call(office, "isSample", (List<?>) reordered)))
+                    .as(shown)
+                    .isEqualTo(true);
+        }
+    }
+
+    @Test
+    void whatWouldBeChangedIsRefusedByName() {
+        Remote office = client.create("office", Office.class, Blueprint.of(Clerk.class));
+        String rest = "'due': '2030-01-02T03:04:05Z', 'seal': '', 'office': null";
+        Map<String, String> mistakes = Map.of(
+                "{'payee': 'a', 'amount': 1, 'oder': 5, %s}", "oder",
+                "{'payee': 'a', %s}", "amount",
+                "{'payee': 'a', 'amount': 1, 'amount': 5000, %s}", "amount",
+                "{'payee': 'a', 'amount': 1, 'order': 9223372036854775808, %s}", "order",
+                "{'payee': 'a', 'amount': 1, 'order': 1.5, %s}", "order",
+                "{'payee': '\\ud800', 'amount': 1, %s}", "surrogate",
+                "{'$reference': 'o1'}", "$vat",
+                "1e99999999999", "1e99999999999");
+        mistakes.forEach((json, named) -> assertThatThrownBy(() -> client.await(References.call(
+                        office,
+                        "echo",
+                        JsonValues.parse(List.of(json.replace("%s", rest).replace('\'', '"')), client))))
+                .hasMessageContaining(named));
+        assertThatThrownBy(() -> JsonValues.read("\"café\"".getBytes(StandardCharsets.ISO_8859_1)))
+                .hasMessageContaining("UTF-8");
+    }
+
+    private static Object shuffled(Object json, Random random) {
+        if (json instanceof List<?> items) {
+            return items.stream().map(item -> shuffled(item, random)).toList();
+        } else if (json instanceof Map<?, ?> fields) {
+            List<?> names = new ArrayList<>(fields.keySet());
+            Collections.shuffle(names, random);
+            Map<Object, Object> copy = new LinkedHashMap<>();
+            names.forEach(name -> copy.put(name, shuffled(fields.get(name), random)));
+            return copy;
+        }
+        return json;
     }
 }

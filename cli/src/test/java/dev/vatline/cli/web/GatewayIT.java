@@ -34,7 +34,7 @@ class GatewayIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"calls", "order", "manual", "tokens"})
+    @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
     }

@@ -52,7 +52,8 @@ class KeyedCallsTest {
         try (Client client = world.client(region)) {
             Scope scope = References.handleOf(client.frontDesk()).scope();
             Packed message = Packed.of(Values.message("add", List.of("item"), scope), scope);
-            return client.await(client.frontDesk().callOnce("key", "request", "log", List.of(message)));
+            return client.await(client.await(client.frontDesk().callOnce("key", "request", "log", List.of(message)))
+                    .last());
         }
     }
 }

@@ -64,6 +64,22 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Promise<Sample> sample(long seed) {
+        return Promise.of(Sample.of(seed));
+    }
+
+    @Override
+    public Promise<Boolean> isSample(long seed, Sample sample) {
+        return Promise.of(sample.asInJavaScript().equals(Sample.of(seed).asInJavaScript()));
+    }
+
+    @Override
+    public Promise<String> addThenAsk(Object item, String vat) {
+        items.add(item);
+        return directory().lookup(vat, Playground.class).name();
+    }
+
+    @Override
     public Promise<Long> sum(long first, long second) {
         return Promise.of(first + second);
     }

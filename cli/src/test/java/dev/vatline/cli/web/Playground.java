@@ -25,6 +25,13 @@ interface Playground extends Remote {
 
     Promise<Invoice> invoice(Invoice invoice);
 
+    Promise<Sample> sample(long seed);
+
+    Promise<Boolean> isSample(long seed, Sample sample);
+
+    /** Adds an item, and then asks a vat for its name. */
+    Promise<String> addThenAsk(Object item, String vat);
+
     Promise<Long> sum(long first, long second);
 
     Promise<Long> twice(Promise<Long> number);

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plain HTTP calls, and what the web port does with requests that are wrong, large or slow. */
 @Timeout(120)
@@ -132,6 +134,40 @@ class WebPortIT {
                 "400 .*not JSON.*");
         answers.forEach((body, answer) ->
                 assertThat(post(node(0), null, body.replace('\'', '"')).join()).matches(answer));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStatusSaysThatNothingRanOnlyIfNothingDid(boolean isKeyed) {
+        Map<String, String> answers = Map.of(
+                "{'vat': 'nobody', 'method': 'fresh', 'then': [{'method': 'name'}]}", "404 .*NoSuchVat.*NOT_RUN.*",
+                "{'vat': 'play-0', 'method': 'addThenAsk', 'arguments': [1, 'nobody']}", "422 .*NoSuchVat.*THREW.*",
+                "{'vat': 'play-0', 'method': 'addThenAsk', 'arguments': [1, 'nobody'], 'then': [{'method': 'name'}]}",
+                        "422 .*NoSuchVat.*THREW.*",
+                "{'vat': 'play-0', 'method': 'fresh', 'then': [{'method': 'nothing'}]}", "422 .*UnknownMethod.*THREW.*",
+                "{'vat': 'play-0', 'method': 'nothing', 'then': [{'method': 'name'}]}",
+                        "422 .*UnknownMethod.*NOT_RUN.*",
+                "{'vat': '*', 'method': 'name'}", "422 .*BadName.*NOT_RUN.*",
+                "{'vat': 'play-0', 'vat': 'play-1', 'method': 'name'}", "400 .*Duplicate.*vat.*");
+        answers.forEach((body, answer) -> {
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(post(node(attempt), isKeyed ? body : null, body.replace('\'', '"'))
+                                .join())
+                        .matches(answer);
+            }
+        });
+    }
+
+    @Test
+    void aRetryMayHaveItsKeysInAnotherOrder() {
+        String call = "{\"vat\": \"play-0\", \"method\": \"add\", \"arguments\": [{%s}]}";
+        String first =
+                post(node(0), "order", call.formatted("\"a\": 1, \"b\": 2")).join();
+        assertThat(post(node(1), "order", call.formatted("\"b\": 2, \"a\": 1")).join())
+                .startsWith("200 ")
+                .isEqualTo(first);
+        assertThat(post(node(1), "order", call.formatted("\"b\": 1, \"a\": 2")).join())
+                .matches("409 .*NOT_RUN.*");
     }
 
     @Test

@@ -1,41 +1,65 @@
 package dev.vatline.gateway.call;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.Handle;
 import dev.vatline.values.References;
+import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Values as JSON: on the command line, and in HTTP requests. */
+/**
+ * Values as JSON: on the command line, and in HTTP requests. An object whose only key is {@code $vat} or {@code
+ * $reference} stands for a reference, so data of that form is wrapped in one whose only key is {@code $data}.
+ */
 public final class JsonValues {
     private static final String VAT_KEY = "$vat";
+    private static final String REFERENCE_KEY = "$reference";
+    private static final String DATA_KEY = "$data";
+    private static final Set<Object> RESERVED_KEYS = Set.of(VAT_KEY, REFERENCE_KEY, DATA_KEY);
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(?:\\\\|u([dD][89a-fA-F]\\p{XDigit}{2}))");
+    private static final Pattern MEANT_AS_JSON =
+            Pattern.compile("(?s)[\\[{\"].*|-?(0|[1-9]\\d*+)(\\.\\d++)?([eE][-+]?\\d++)?");
 
     /** A token of two bytes can become an object of fifty, so a limit on bytes alone would not bound memory. */
     private static final StreamReadConstraints LIMITS = StreamReadConstraints.builder()
             .maxTokenCount(1_100_000)
             .maxNestingDepth(220)
             .maxStringLength(24 << 20)
+            .maxNameLength(24 << 20)
             .maxNumberLength(1300)
             .build();
 
     private static final JsonMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
                     .streamReadConstraints(LIMITS)
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .disable(TokenStreamFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
                     .build())
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
     private JsonValues() {}
@@ -43,10 +67,12 @@ public final class JsonValues {
     /** Plain data. If it cannot be read, the message says why, to follow a word for what was being read. */
     public static @Nullable Object read(byte[] json) {
         try {
-            return MAPPER.readValue(json, Object.class);
-        } catch (JacksonException | NumberFormatException error) {
-            String why = error instanceof JacksonException known ? known.getOriginalMessage() : error.getMessage();
-            throw new IllegalArgumentException("is not JSON within the limits: " + why, error);
+            String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(json)).toString();
+            return read(text.startsWith("\uFEFF") ? text.substring(1) : text);
+        } catch (CharacterCodingException error) {
+            throw new IllegalArgumentException("is not in UTF-8", error);
+        } catch (JacksonException error) {
+            throw new IllegalArgumentException("is not JSON within the limits: " + error.getOriginalMessage(), error);
         }
     }
 
@@ -57,33 +83,31 @@ public final class JsonValues {
 
     /** Replaces each <code>{"$vat": NAME}</code> with a reference. */
     static List<@Nullable Object> link(List<?> arguments, Function<String, Remote> lookUp) {
-        List<@Nullable Object> values = new ArrayList<>();
-        for (Object argument : arguments) {
-            values.add(transform(
-                    argument,
-                    value ->
-                            value instanceof Map<?, ?> map && map.size() == 1 && map.get(VAT_KEY) instanceof String name
-                                    ? lookUp.apply(name)
-                                    : value));
-        }
-        return values;
+        return eachItem(arguments, argument -> linked(argument, lookUp));
     }
 
+    /** A result, in the form that means the same as an argument. */
     public static String show(@Nullable Object result) {
-        return MAPPER.writeValueAsString(transform(result, value -> {
-            Handle handle = References.handleOf(value);
-            if (handle != null) {
-                return Map.of("$reference", handle.show());
-            }
-            return value instanceof Promise<?> settled ? settled.get() : value;
-        }));
+        return write(shown(result));
+    }
+
+    /** Plain data as it is. */
+    static String write(@Nullable Object data) {
+        return MAPPER.writeValueAsString(data);
+    }
+
+    /** The same text for all data that differs only in the order of keys. */
+    static String writeSorted(Object data) {
+        return MAPPER.writer()
+                .with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+                .writeValueAsString(data);
     }
 
     private static @Nullable Object parse(String word) {
         try {
-            return MAPPER.readValue(word, Object.class);
+            return read(word);
         } catch (JacksonException error) {
-            if (word.stripLeading().matches("(?s)[\\[{\"].*")) {
+            if (MEANT_AS_JSON.matcher(word.strip()).matches()) {
                 throw new IllegalArgumentException(
                         Values.quote(word) + " is not valid JSON: " + error.getOriginalMessage());
             }
@@ -91,21 +115,106 @@ public final class JsonValues {
         }
     }
 
-    /** Applies a change to every part of some plain data, from the inside out. */
-    private static @Nullable Object transform(@Nullable Object data, Function<Object, @Nullable Object> change) {
-        return switch (data) {
-            case null -> null;
-            case List<?> items -> {
-                List<@Nullable Object> changed = new ArrayList<>();
-                items.forEach(item -> changed.add(transform(item, change)));
-                yield changed;
+    private static @Nullable Object read(String json) {
+        try (JsonParser in = MAPPER.createParser(withPlainSurrogates(json))) {
+            in.nextToken();
+            Object value = value(in);
+            if (in.nextToken() != null) {
+                throw new StreamReadException(in, "more follows its end");
             }
-            case Map<?, ?> fields -> {
-                Map<Object, @Nullable Object> changed = new LinkedHashMap<>();
-                fields.forEach((name, value) -> changed.put(name, transform(value, change)));
-                yield change.apply(changed);
+            return value;
+        } catch (NumberFormatException error) {
+            throw new StreamReadException(null, error.getMessage(), error);
+        }
+    }
+
+    /** Jackson would refuse the whole text for half of an escaped pair in a key, where only the call that has it should fail. */
+    private static String withPlainSurrogates(String json) {
+        return json.indexOf('\\') < 0
+                ? json
+                : ESCAPE.matcher(json)
+                        .replaceAll(found -> found.group(1) == null
+                                ? "$0"
+                                : Character.toString(HexFormat.fromHexDigits(found.group(1))));
+    }
+
+    /** No number is rounded. A decimal has no negative zero, so that one is a double. */
+    private static @Nullable Object value(JsonParser in) {
+        return switch (in.currentToken()) {
+            case START_ARRAY -> {
+                List<@Nullable Object> items = new ArrayList<>();
+                while (in.nextToken() != JsonToken.END_ARRAY) {
+                    items.add(value(in));
+                }
+                yield items;
             }
-            default -> change.apply(data);
+            case START_OBJECT -> {
+                Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+                for (String name = in.nextName(); name != null; name = in.nextName()) {
+                    in.nextToken();
+                    fields.put(name, value(in));
+                }
+                yield fields;
+            }
+            case VALUE_STRING -> in.getString();
+            case VALUE_NUMBER_INT -> in.getNumberValue();
+            case VALUE_NUMBER_FLOAT -> {
+                BigDecimal number = in.getDecimalValue();
+                yield number.signum() == 0 && in.getString().startsWith("-") ? Double.valueOf(-0.0) : number;
+            }
+            case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
+            case VALUE_NULL -> null;
+            case null, default -> throw new StreamReadException(in, "it is empty");
         };
+    }
+
+    private static @Nullable Object linked(@Nullable Object json, Function<String, Remote> lookUp) {
+        if (json instanceof List<?> items) {
+            return link(items, lookUp);
+        }
+        if (!(json instanceof Map<?, ?> fields)) {
+            return json;
+        }
+        if (!looksReserved(fields)) {
+            return eachField(fields, field -> linked(field, lookUp));
+        } else if (fields.get(VAT_KEY) instanceof String name) {
+            return lookUp.apply(name);
+        } else if (fields.get(DATA_KEY) instanceof Map<?, ?> data) {
+            return eachField(data, field -> linked(field, lookUp));
+        }
+        throw ValueException.wrongType(
+                fields.containsKey(REFERENCE_KEY)
+                        ? "a $reference only shows an object, which its request has let go: name a $vat, or call the object with 'then'"
+                        : "$vat takes a vat's name, and $data takes an object");
+    }
+
+    private static @Nullable Object shown(@Nullable Object value) {
+        Handle handle = References.handleOf(value);
+        if (handle != null) {
+            return Map.of(REFERENCE_KEY, handle.show());
+        }
+        return switch (value) {
+            case Promise<?> settled -> shown(settled.get());
+            case List<?> items -> eachItem(items, JsonValues::shown);
+            case Map<?, ?> fields when looksReserved(fields) -> Map.of(DATA_KEY, eachField(fields, JsonValues::shown));
+            case Map<?, ?> fields -> eachField(fields, JsonValues::shown);
+            case null, default -> value;
+        };
+    }
+
+    private static boolean looksReserved(Map<?, ?> fields) {
+        return fields.size() == 1 && RESERVED_KEYS.containsAll(fields.keySet());
+    }
+
+    private static List<@Nullable Object> eachItem(List<?> items, UnaryOperator<@Nullable Object> change) {
+        List<@Nullable Object> changed = new ArrayList<>(items.size());
+        items.forEach(item -> changed.add(change.apply(item)));
+        return changed;
+    }
+
+    private static Map<Object, @Nullable Object> eachField(Map<?, ?> fields, UnaryOperator<@Nullable Object> change) {
+        Map<Object, @Nullable Object> changed = LinkedHashMap.newLinkedHashMap(fields.size());
+        fields.forEach((name, field) -> changed.put(name, change.apply(field)));
+        return changed;
     }
 }

@@ -3,31 +3,32 @@ package dev.vatline.gateway.call;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Failure;
+import dev.vatline.api.Failure.Certainty;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Limits;
 import dev.vatline.client.Relay;
+import dev.vatline.gateway.session.ResendGuard;
 import dev.vatline.gateway.session.Sessions;
+import dev.vatline.gateway.session.SharedCall;
 import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Reply;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.Routes;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.runtime.host.FrontDesk;
 import dev.vatline.runtime.host.KeyedCalls;
-import dev.vatline.values.Handle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
-import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
-import io.netty.channel.ChannelFutureListener;
+import dev.vatline.wire.Trace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,89 +43,126 @@ public final class PlainCall {
 
     private record Hop(String method, List<?> arguments) {}
 
-    private PlainCall() {}
+    private final SharedCall call;
+    private final Relay relay;
+    private final String vat;
+    private final List<Hop> hops;
+    private final @Nullable Trace trace;
 
-    public static void addRoutes(Routes routes, Sessions sessions) {
-        routes.sharedPost("/call", Limits.VALUE_BYTES, request -> answer(request, sessions));
-    }
-
-    private static CompletionStage<Reply> answer(Request request, Sessions sessions) {
-        Map<?, ?> call = read(request.body());
-        if (!(call.get("vat") instanceof String vat)) {
+    private PlainCall(Request request, Sessions sessions) {
+        Map<?, ?> body = read(request.body());
+        hops = hops(body);
+        if (!(body.get("vat") instanceof String name)) {
             throw malformed("it names no vat");
         }
-        List<Hop> hops = hops(call);
-        String key = key(request);
-        var reply = new CompletableFuture<Reply>();
-        Sessions.Shared session = sessions.join(request);
-        var _ = reply.whenComplete((_, _) -> session.leave());
-        Relay relay = session.relay();
-        // A call that has been sent still runs if the caller goes away.
-        ChannelFutureListener gone = _ -> reply.complete(Reply.text(499, "the caller has gone"));
-        var _ = request.socket().closeFuture().addListener(gone);
-        var _ = reply.whenComplete((_, _) -> request.socket().closeFuture().removeListener(gone));
-        Supplier<Promise<?>> calls = () -> key == null ? send(relay, vat, hops) : sendOnce(relay, vat, hops, key);
-        start(
-                relay,
-                () -> relay.traced(Relay.trace(request.header("traceparent")), () -> relay.together(calls)),
-                reply);
-        return reply;
+        vat = name;
+        trace = Relay.trace(request.header("traceparent"));
+        call = new SharedCall(request, sessions);
+        relay = call.relay();
     }
 
-    private static void start(Relay relay, Supplier<Promise<?>> calls, CompletableFuture<Reply> reply) {
-        if (reply.isDone() || !relay.hasRoom(() -> start(relay, calls, reply))) {
-            return;
-        }
-        try {
-            Promise<?> result = calls.get();
-            Handle handle = Objects.requireNonNull(References.handleOf(result));
-            var _ = reply.whenComplete((_, _) -> relay.drop(handle));
-            relay.whenSettled(handle, () -> reply.complete(show(result)));
-        } catch (IllegalArgumentException refusal) {
-            reply.complete(show(Outcomes.toFailure(Outcomes.notRun(refusal, ORIGIN))));
-        }
+    public static void addRoutes(Routes routes, Sessions sessions) {
+        Routes.Handler unkeyed = new ResendGuard(
+                sessions,
+                request -> new PlainCall(request, sessions).start(null),
+                (_, why) -> show(why).now());
+        routes.sharedPost("/call", Limits.VALUE_BYTES, request -> {
+            String key = key(request);
+            return key == null ? unkeyed.handle(request) : new PlainCall(request, sessions).start(key);
+        });
     }
 
-    private static Promise<?> send(Relay relay, String vat, List<Hop> hops) {
-        Promise<?> target = Promise.of(lookUp(relay, vat));
+    private CompletionStage<Reply> start(@Nullable String key) {
+        call.whenThereIsRoom(() -> {
+            try {
+                if (key == null) {
+                    List<Promise<?>> ends = together(this::send);
+                    ends.stream().distinct().forEach(call::hold);
+                    answer(new Chain(ends.getFirst(), ends.getLast()));
+                } else {
+                    Promise<FrontDesk.Keyed> keyed = call.hold(together(() -> sendOnce(key)));
+                    call.whenSettled(keyed, () -> answer(keyed));
+                }
+            } catch (IllegalArgumentException refusal) {
+                call.reply().complete(show(Outcomes.toFailure(Outcomes.notRun(refusal, ORIGIN))));
+            }
+        });
+        return call.reply();
+    }
+
+    private <T> T together(Supplier<T> calls) {
+        return relay.traced(trace, () -> relay.together(calls));
+    }
+
+    /** Returns the first result and the last. */
+    private List<Promise<?>> send() {
+        List<Promise<?>> results = new ArrayList<>();
+        Remote target = lookUp(vat);
         for (Hop hop : hops) {
-            target = References.call(target, hop.method, JsonValues.link(hop.arguments, name -> lookUp(relay, name)));
+            results.add(References.call(target, hop.method, JsonValues.link(hop.arguments, this::lookUp)));
+            target = results.getLast();
         }
-        return target;
+        return List.of(results.getFirst(), results.getLast());
     }
 
-    /** The fingerprint is of what the request means, so a retry may differ in its spaces. */
-    private static Promise<?> sendOnce(Relay relay, String vat, List<Hop> hops, String key) {
+    /** The fingerprint is of what the request means, so a retry may differ in its spaces and in the order of its keys. */
+    private Promise<FrontDesk.Keyed> sendOnce(String key) {
         List<Packed> messages = new ArrayList<>();
         List<Object> meaning = new ArrayList<>(List.of(vat));
         for (Hop hop : hops) {
-            List<?> arguments = JsonValues.link(hop.arguments, name -> lookUp(relay, name));
+            List<?> arguments = JsonValues.link(hop.arguments, this::lookUp);
             messages.add(Packed.of(Values.message(hop.method, arguments, relay.scope()), relay.scope()));
             meaning.add(List.of(hop.method, hop.arguments));
         }
-        return relay.frontDesk().callOnce(key, Tokens.digest(JsonValues.show(meaning)), vat, messages);
+        // Format 1 saved only the second.
+        String fingerprint =
+                Tokens.digest(JsonValues.writeSorted(meaning)) + " " + Tokens.digest(JsonValues.write(meaning));
+        return relay.frontDesk().callOnce(key, fingerprint, vat, messages);
     }
 
-    private static Remote lookUp(Relay relay, String vat) {
-        return relay.frontDesk().lookup(vat, "");
+    private Remote lookUp(String name) {
+        return relay.frontDesk().lookup(name, "");
     }
 
-    private static Reply show(Promise<?> result) {
-        try {
-            return json(200, Collections.singletonMap("result", result.get()));
-        } catch (Failure failure) {
-            return show(failure);
-        } catch (ValueException unreadable) {
-            return show(Outcomes.toFailure(Outcomes.threw(unreadable, ORIGIN)));
+    private void answer(Promise<FrontDesk.Keyed> keyed) {
+        Failure failure = keyed.failure().orElse(null);
+        if (failure == null) {
+            FrontDesk.Keyed results = keyed.get();
+            answer(new Chain(results.first().orElse(null), results.last()));
+        } else {
+            // What a host refuses, it refuses on every attempt. After any other failure an earlier one may have run.
+            boolean isRefused =
+                    failure.certainty() == Certainty.THREW || failure.type().equals("TooLarge");
+            call.reply().complete(show(Chain.with(isRefused ? Certainty.NOT_RUN : Certainty.UNKNOWN, failure)));
         }
     }
 
+    private void answer(Chain chain) {
+        Promise<?> awaited = chain.awaited();
+        if (awaited != null) {
+            call.whenSettled(awaited, () -> answer(chain));
+            return;
+        }
+        try {
+            call.reply().complete(json(200, Collections.singletonMap("result", chain.result())));
+        } catch (Failure failure) {
+            call.reply().complete(show(failure));
+        }
+    }
+
+    /** A type has a status of its own only if nothing ran: a vat may pass on a failure of any type after it has acted. */
     private static Reply show(Failure failure) {
-        int status = switch (failure.type()) {
-            case "NoSuchVat" -> 404;
-            case "NotAllowed" -> 403;
-            case "KeyReused" -> 409;
-            default -> failure.certainty() == Failure.Certainty.UNKNOWN ? 502 : 422;
+        int status = switch (failure.certainty()) {
+            case UNKNOWN -> 502;
+            case THREW -> 422;
+            case NOT_RUN ->
+                switch (failure.type()) {
+                    case "NotAllowed" -> 403;
+                    case "NoSuchVat" -> 404;
+                    case "KeyReused" -> 409;
+                    case "ConnectionCut", "ConnectionRefused", "SessionEnded", "Unavailable", "Unreachable" -> 503;
+                    default -> 422;
+                };
         };
         Map<String, String> error = new LinkedHashMap<>();
         error.put("type", failure.type());
@@ -160,8 +198,8 @@ public final class PlainCall {
     }
 
     private static Hop hop(@Nullable Object json, String... otherKeys) {
-        if (!(json instanceof Map<?, ?> call && call.get("method") instanceof String method)) {
-            throw malformed("a call names no method");
+        if (!(json instanceof Map<?, ?> call)) {
+            throw malformed("a call is not an object");
         }
         for (Object key : call.keySet()) {
             if (!key.equals("method")
@@ -169,6 +207,9 @@ public final class PlainCall {
                     && !List.of(otherKeys).contains(key.toString())) {
                 throw malformed(Values.quote(key.toString()) + " is not one of its keys");
             }
+        }
+        if (!(call.get("method") instanceof String method)) {
+            throw malformed("a call names no method");
         }
         if (Objects.requireNonNullElse(call.get("arguments"), List.of()) instanceof List<?> arguments) {
             return new Hop(method, arguments);
@@ -178,8 +219,11 @@ public final class PlainCall {
 
     /** The standard has it in quotes, and most tools send it bare. */
     private static @Nullable String key(Request request) {
-        String header = request.header("idempotency-key");
-        String key = header == null ? null : header.replaceFirst("^\"(.*)\"$", "$1");
+        List<String> headers = request.head().headers().getAll("idempotency-key");
+        if (headers.size() > 1) {
+            throw new Rejection(400, "BadRequest", "a request may have only one Idempotency-Key");
+        }
+        String key = headers.isEmpty() ? null : headers.getFirst().replaceFirst("^\"(.*)\"$", "$1");
         if (key != null && (key.isEmpty() || key.length() > KEY_CHARS)) {
             throw new Rejection(400, "BadRequest", "an Idempotency-Key must have 1 to " + KEY_CHARS + " characters");
         }

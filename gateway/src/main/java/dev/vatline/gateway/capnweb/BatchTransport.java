@@ -46,6 +46,12 @@ final class BatchTransport implements Transport {
         return reply;
     }
 
+    /** Answers without reading any of it. */
+    CompletionStage<Reply> refuse(Failure reason) {
+        conversation.abort(reason);
+        return reply;
+    }
+
     @Override
     public byte @Nullable [] receive() {
         byte[] body = request.body();

@@ -120,6 +120,11 @@ final class Conversation {
         }
     }
 
+    /** After {@link #close}, runs a task once it has no more use for its client session. */
+    void whenDone(Runnable task) {
+        slots.unseen.whenIdle(task);
+    }
+
     private void moved() {
         stuckSeconds = 0;
         if (!isScheduled) {
@@ -159,7 +164,8 @@ final class Conversation {
             case String kind
             when (kind.equals("resolve") || kind.equals("reject")) && message.size() > 2 ->
                 guests.decided(Reading.id(message, 1), kind.equals("reject"), message.get(2));
-            case String kind when kind.equals("pipe") || kind.equals("stream") -> refuseStream(kind.equals("stream"));
+            case String kind
+            when kind.equals("pipe") || kind.equals("stream") -> refuseStream(message, kind.equals("stream"));
             case String kind when kind.equals("abort") -> abort(Problems.unknown("SessionEnded", "the client aborted"));
             case null, default -> throw Reading.malformed(message);
         }
@@ -177,9 +183,11 @@ final class Conversation {
     }
 
     /** Both take an id. A write to a stream is answered and released without being asked. */
-    private void refuseStream(boolean isWrite) {
+    private void refuseStream(List<?> message, boolean isWrite) {
+        new Reading(slots, guests).discard(isWrite ? message.getLast() : null);
         Slot slot = slots.nextResult();
         long id = slot.id;
+        slot.isUnseen = false;
         slots.fail(slot, Problems.unsupported("streams"));
         if (isWrite) {
             pull(id);

@@ -85,11 +85,12 @@ final class Guests {
         }
         var reading = new Reading(slots, this);
         try {
-            Expression expression = reading.finish(reading.value(json));
+            Object value = reading.value(json);
             if (isRejected) {
-                slots.letGo(expression.mentioned());
-                slots.fail(slot, thrown(expression.value()));
+                reading.letGo();
+                slots.fail(slot, thrown(value));
             } else {
+                Expression expression = reading.finish(value);
                 slots.decide(slot, new Slot.Written(expression.value(), expression.mentioned()), expression.bytes());
             }
         } catch (Failure unusable) {
@@ -102,7 +103,7 @@ final class Guests {
     static Failure thrown(@Nullable Object value) {
         return value instanceof Failure failure
                 ? failure
-                : new Failure(Failure.Certainty.THREW, "Error", value instanceof String text ? text : "", "JavaScript");
+                : new Failure(Failure.Certainty.THREW, "Error", Reading.describe(value), "JavaScript");
     }
 
     private Slot await(long id) {

@@ -2,6 +2,7 @@ package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
 import dev.vatline.values.Values;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the values of one message. A feature that is not supported fails only the call that uses it. */
@@ -63,7 +65,7 @@ final class Reading {
     /** The whole of what was read. If some of it cannot be used, this lets go of the rest and throws why. */
     Expression finish(@Nullable Object value) {
         if (refusal != null) {
-            slots.letGo(mentioned);
+            letGo();
             throw refusal;
         }
         return new Expression(value, mentioned, hasPaths, bytes);
@@ -87,6 +89,7 @@ final class Reading {
             return null;
         }
         slot.uses++;
+        slot.isUnseen = false;
         mentioned.add(slot);
         return new Slot.Path(slot, steps);
     }
@@ -110,8 +113,24 @@ final class Reading {
                 fields.forEach((name, field) -> read.put(name, value(field)));
                 yield read;
             }
+            // JavaScript has already rounded it, so no whole type may take it for exact.
+            case Long number
+            when number > Writing.SAFE_INTEGER || number < -Writing.SAFE_INTEGER -> BigDecimal.valueOf(number);
+            case BigInteger number -> new BigDecimal(number);
             case null, default -> json;
         };
+    }
+
+    /** Reads a value that will not be used, since the other side keeps what it exported in it until that is released. */
+    void discard(@Nullable Object json) {
+        var unused = new Reading(slots, guests);
+        unused.value(json);
+        unused.letGo();
+    }
+
+    /** Gives up all that was read, in place of {@link #finish}. */
+    void letGo() {
+        slots.letGo(mentioned);
     }
 
     private @Nullable Object tagged(String tag, List<?> form) {
@@ -138,6 +157,7 @@ final class Reading {
     private @Nullable Object mention(List<?> form) {
         hasPaths = true;
         if (form.size() > 3) {
+            discard(List.of(list(form, 3)));
             return unsupported("a call inside a value");
         }
         return path(id(form, 1), form.size() > 2 ? list(form, 2) : List.of());
@@ -166,14 +186,37 @@ final class Reading {
         return decoded;
     }
 
-    /** An error that came from a vat keeps its type when JavaScript throws it on. */
+    /** A failure that JavaScript throws on is still the same one. Any other property may be anything, and is dropped. */
     private Failure error(List<?> form) {
-        Map<?, ?> properties = form.size() > 4 && value(form.get(4)) instanceof Map<?, ?> given ? given : Map.of();
+        Map<?, ?> properties = form.size() > 4 && form.get(4) instanceof Map<?, ?> given ? given : Map.of();
+        discard(properties);
+        String message = form.size() > 2 ? describe(form.get(2)) : "";
+        String type = properties.get("type") instanceof String own
+                ? own
+                : form.size() > 1 && form.get(1) instanceof String name ? name : "Error";
+        boolean isUnknown = Failure.Certainty.UNKNOWN.name().equals(properties.get("certainty"));
         return new Failure(
-                Failure.Certainty.THREW,
-                properties.get("type") instanceof String type ? type : text(form, 1),
-                text(form, 2),
-                "JavaScript");
+                isUnknown ? Failure.Certainty.UNKNOWN : Failure.Certainty.THREW,
+                type,
+                message,
+                properties.containsKey("certainty") && properties.get("origin") instanceof String origin
+                        ? origin
+                        : "JavaScript");
+    }
+
+    /** A message for whatever was thrown, or was given to an error as its message. */
+    static String describe(@Nullable Object thrown) {
+        return switch (thrown) {
+            case null -> "";
+            case Map<?, ?> fields when fields.get("message") instanceof String message -> message;
+            case Map<?, ?> fields ->
+                fields.entrySet().stream()
+                        .filter(field -> field.getValue() instanceof String || field.getValue() instanceof Number)
+                        .map(field -> field.getKey() + ": " + field.getValue())
+                        .collect(Collectors.joining(", "));
+            case String _, Number _, Boolean _ -> thrown.toString();
+            default -> "";
+        };
     }
 
     private @Nullable Object unsupported(String tag, List<?> form) {
@@ -182,12 +225,10 @@ final class Reading {
             throw malformed(form);
         }
         // The other side keeps what it exported until it is released.
-        if (tag.equals("writable")) {
-            guests.dismiss(id(form, 1));
-        } else if (tag.equals("remap")) {
-            items(list(form, 3).stream()
-                    .filter(capture -> capture instanceof List<?> pair && pair.contains("export"))
-                    .toList());
+        switch (tag) {
+            case "writable" -> guests.dismiss(id(form, 1));
+            case "remap" -> discard(List.of(list(form, 3)));
+            default -> {}
         }
         return unsupported(feature);
     }

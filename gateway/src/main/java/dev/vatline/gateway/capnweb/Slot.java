@@ -42,6 +42,9 @@ final class Slot {
     /** Whether a call may be given it as a promise, and so need not wait for its value. */
     boolean isPassable;
 
+    /** Whether it is a result that JavaScript has neither asked for nor used. */
+    boolean isUnseen;
+
     /** The promise that calls are given in its place, once it has failed. */
     @Nullable
     Handle broken;

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * does not await, so when memory runs out the results that hold no reference are forgotten, the longest unused first.
  */
 final class Slots {
+    final UnseenFailures unseen;
+
     private final Relay relay;
     private final Loop loop;
     private final Budget.Share share;
@@ -44,6 +46,7 @@ final class Slots {
         this.loop = loop;
         this.share = share;
         this.changed = changed;
+        unseen = new UnseenFailures(relay, loop);
     }
 
     Slot make() {
@@ -56,6 +59,7 @@ final class Slots {
     Slot nextResult() {
         Slot slot = make();
         slot.id = ++lastResult;
+        slot.isUnseen = true;
         table.put(slot.id, slot);
         return slot;
     }
@@ -111,7 +115,7 @@ final class Slots {
     void decide(Slot slot, Slot.State state, long valueBytes) {
         slot.state = state;
         if (slot.uses == 0) {
-            letGo(held(state));
+            letGo(held(slot));
             return;
         }
         charge(slot, Slot.HANDLE_BYTES + valueBytes);
@@ -124,7 +128,7 @@ final class Slots {
         for (Slot slot = rest.poll(); slot != null; slot = rest.poll()) {
             if (--slot.uses == 0) {
                 charge(slot, 0);
-                rest.addAll(held(slot.state));
+                rest.addAll(held(slot));
                 if (slot.broken != null) {
                     relay.drop(slot.broken);
                 }
@@ -141,6 +145,7 @@ final class Slots {
 
     /** Keeps a slot until it has been {@linkplain #shown shown}. False if it is being kept for that already. */
     boolean pull(Slot slot) {
+        slot.isUnseen = false;
         boolean isNew = pulled.add(slot);
         if (isNew) {
             slot.uses++;
@@ -202,10 +207,14 @@ final class Slots {
         }
     }
 
-    /** Drops a state's handle, and returns the slots that it was using. */
-    private List<Slot> held(Slot.State state) {
-        if (state instanceof Slot.Holding(Handle handle)) {
-            relay.drop(handle);
+    /** Drops a slot's handle, and returns the slots that it was using. */
+    private List<Slot> held(Slot slot) {
+        Slot.State state = slot.state;
+        switch (state) {
+            case Slot.Holding(Handle handle) when slot.isUnseen -> unseen.watch(handle);
+            case Slot.Holding(Handle handle) -> relay.drop(handle);
+            case Slot.Failed(Failure failure) when slot.isUnseen -> unseen.report(failure);
+            default -> {}
         }
         return state instanceof Slot.Written written ? written.mentioned() : List.of();
     }

@@ -22,7 +22,7 @@ final class Writing {
     /** The client ends its session when it gets a larger message. */
     static final int MESSAGE_BYTES = 32 << 20;
 
-    private static final long SAFE_INTEGER = (1L << 53) - 1;
+    static final long SAFE_INTEGER = (1L << 53) - 1;
     private static final int MOST_DEPTH = 200;
     private static final JsonFactory JSON = new JsonFactory();
 

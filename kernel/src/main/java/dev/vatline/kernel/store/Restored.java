@@ -1,5 +1,7 @@
 package dev.vatline.kernel.store;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 
@@ -8,10 +10,15 @@ public final class Restored {
     /** The share of its remaining serial numbers that a restored kernel skips: about 10^12 of them, the first time. */
     private static final int SKIPPED_SHARE = 64;
 
+    /** It also skips this many for each millisecond of the backup's age, past what an earlier restore is likely to have used. */
+    private static final long SKIPPED_PER_MILLI = 1 << 10;
+
+    private static final byte[] KEY = {Space.HEADER.code(), 1};
+
     private Restored() {}
 
-    public static Rows.Row row() {
-        return new Rows.Row(new byte[] {Space.HEADER.code(), 1}, new byte[] {1});
+    public static Rows.Row row(long backupMillis) {
+        return new Rows.Row(KEY.clone(), new Encoder().number(backupMillis).finish());
     }
 
     /**
@@ -19,12 +26,14 @@ public final class Restored {
      * have used since the backup, because the world outside may know them as call ids.
      */
     public static boolean take(Store store) {
-        boolean isThere = store.rows().get(row().key()) != null;
-        if (isThere) {
-            store.rowsToChange().delete(row().key());
-            store.takeSerials((Names.SERIALS - store.nextSerial()) / SKIPPED_SHARE);
+        byte[] row = store.rows().get(KEY);
+        if (row != null) {
+            store.rowsToChange().delete(KEY);
+            long left = Names.SERIALS - store.nextSerial();
+            long ageMillis = store.timeMillis() - Decoder.whole(row, Decoder::number);
+            store.takeSerials(left / SKIPPED_SHARE + Math.clamp(ageMillis * SKIPPED_PER_MILLI, 0, left / 4));
         }
-        return isThere;
+        return row != null;
     }
 
     /** Whether no kernel has ever been sealed into these rows. */

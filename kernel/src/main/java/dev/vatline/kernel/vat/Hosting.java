@@ -36,10 +36,11 @@ public final class Hosting {
         parking = new Parking(store, vats, continuations, turns, parkedTurns, protocol);
         Events events = new Events(store, protocol.clists);
         OpenCalls openCalls = new OpenCalls(store, vats, events, failures, protocol);
-        SessionRows rows = new SessionRows(store, settings, heap, continuations);
-        Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows);
+        SessionRows rows = new SessionRows(heap);
+        IdempotencyKeys keys = new IdempotencyKeys(store, settings, heap, continuations, protocol);
+        Sessions sessions = new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys);
         requests = new Requests(
-                store.kernel(), settings.caps(), vats, effects, sessions, events, openCalls, rows, protocol);
+                store.kernel(), settings.caps(), vats, effects, sessions, events, openCalls, rows, keys, protocol);
         clients = new Clients(
                 sessions,
                 events,

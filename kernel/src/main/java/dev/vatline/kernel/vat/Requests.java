@@ -33,6 +33,7 @@ final class Requests {
     private final Events events;
     private final OpenCalls openCalls;
     private final SessionRows rows;
+    private final IdempotencyKeys keys;
     private final Protocol protocol;
     Observer observer = Observer.NONE;
 
@@ -45,6 +46,7 @@ final class Requests {
             Events events,
             OpenCalls openCalls,
             SessionRows rows,
+            IdempotencyKeys keys,
             Protocol protocol) {
         this.self = self;
         this.caps = caps;
@@ -54,6 +56,7 @@ final class Requests {
         this.events = events;
         this.openCalls = openCalls;
         this.rows = rows;
+        this.keys = keys;
         this.protocol = protocol;
     }
 
@@ -86,19 +89,21 @@ final class Requests {
         FromClient.Once once = request.once();
         Outcome.Failure breach = Rules.check(caps, actor, new Rights(session), request.acts(), Outcome.Data.NOTHING);
         if (breach == null && once != null) {
-            breach = check(once, request.acts());
+            breach = check(session, once, request.acts());
         }
-        long first = once == null ? Names.NONE : rows.firstResult(session, once.key());
+        IdempotencyKeys.First first = once == null ? null : keys.find(session, once.key());
+        if (once != null && first != null) {
+            breach = breach == null ? keys.repeat(session, once, first) : breach.asUnknown();
+        }
         if (breach != null) {
             events.add(session, new Event.Refused(request.sequence(), breach));
-        } else if (once != null && first != Names.NONE) {
-            protocol.sending.makeAlias(session.id, once.result(), first);
+        } else if (once != null && first != null) {
             keep(session, once.result());
         } else {
             effects.apply(actor, request.acts(), Outcome.Data.NOTHING, null);
             apply(session, request.acts());
             if (once != null) {
-                rows.remember(session, once);
+                keys.remember(session, once);
             }
         }
         request.acts().forEach(act -> spend(session, act));
@@ -148,9 +153,13 @@ final class Requests {
         }
     }
 
-    private static Outcome.@Nullable Failure check(FromClient.Once once, List<Act> acts) {
+    private Outcome.@Nullable Failure check(Session session, FromClient.Once once, List<Act> acts) {
         if (once.key().length() > Limits.KEY_BYTES) {
             return Errors.overLimit("an idempotency key's length", once.key().length(), Limits.KEY_BYTES);
+        }
+        if (Arrays.stream(once.fingerprint().names())
+                .anyMatch(name -> Names.isPromise(name) && events.kept(session, name) == 0)) {
+            return Errors.illegalAct("a fingerprint mentions a promise that the client does not hold");
         }
         boolean isMade =
                 acts.stream().flatMapToLong(act -> Arrays.stream(made(act))).anyMatch(name -> name == once.result());

@@ -165,7 +165,7 @@ public final class Scheduler {
         if (continuation.isCall) {
             sessions.deliver(vat.id, continuation.asCall());
         } else {
-            sessions.forget(vat.id, continuation);
+            sessions.resume(vat.id, continuation);
         }
     }
 

@@ -32,6 +32,7 @@ final class Sessions {
     private final Events events;
     private final OpenCalls openCalls;
     private final SessionRows rows;
+    private final IdempotencyKeys keys;
 
     private final Table<Session> sessions;
 
@@ -45,7 +46,8 @@ final class Sessions {
             Alarms alarms,
             Events events,
             OpenCalls openCalls,
-            SessionRows rows) {
+            SessionRows rows,
+            IdempotencyKeys keys) {
         this.store = store;
         this.settings = settings;
         this.vats = vats;
@@ -53,6 +55,7 @@ final class Sessions {
         this.events = events;
         this.openCalls = openCalls;
         this.rows = rows;
+        this.keys = keys;
 
         partings = new Partings(store, settings, alarms);
         sessions = store.table(Space.SESSIONS, Session::write, Session::read);
@@ -176,9 +179,9 @@ final class Sessions {
         }
     }
 
-    /** Forgets an idempotency key whose time is up. */
-    void forget(long id, Continuation expiry) {
-        rows.forget(edit(id), expiry);
+    /** Runs a step that an idempotency key saved. */
+    void resume(long id, Continuation step) {
+        keys.resume(id, step);
     }
 
     void deliver(long id, Call call) {

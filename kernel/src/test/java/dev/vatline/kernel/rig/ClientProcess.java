@@ -8,6 +8,7 @@ import dev.vatline.oracle.program.Troupe;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,7 +70,7 @@ final class ClientProcess extends ActingVoice {
         acts.add(new Act.Keep(Wording.name(result)));
         holds.put(result, 1);
         pinned.add(result);
-        line.request(acts, new FromClient.Once(key, Wording.name(result)));
+        line.request(acts, new FromClient.Once(key, Wording.name(result), new Fingerprint(0, 0, List.of())));
         acts.clear();
     }
 

@@ -186,7 +186,7 @@ class StoreTest {
     void aRestoreIsNoticedOnceAndSkipsNamesThatMayHaveBeenUsed() {
         assertThat(Restored.isBlank(rows)).isTrue();
         assertThat(Restored.take(store)).isFalse();
-        rows.insert(Restored.row().key(), Restored.row().value());
+        rows.insert(Restored.row(0).key(), Restored.row(0).value());
 
         assertThat(Restored.take(store)).isTrue();
         assertThat(Restored.take(store)).isFalse();

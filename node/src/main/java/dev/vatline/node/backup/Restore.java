@@ -69,7 +69,7 @@ public record Restore(Path folder, Manifest manifest) {
         }
         for (int kernel : kernelsOf(founding, node)) {
             try (Seed seed = new Seed(storage, kernel)) {
-                seed.add(Restored.row());
+                seed.add(Restored.row(manifest.started().toEpochMilli()));
                 read(kernel, seed::add, bytesRead);
                 seed.finish(founding.firstMembers(kernel), salt);
             }

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.host;
 
 import dev.vatline.api.Directory;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.Packed;
@@ -21,6 +22,16 @@ public interface FrontDesk extends Remote {
         UPGRADE_WITH_REMOVALS
     }
 
+    /**
+     * The results of a keyed chain's calls.
+     *
+     * @param first absent for a key that format 1 saved
+     */
+    record Keyed(Optional<Promise<Object>> first, Promise<Object> last) {}
+
+    /** Leave to run one request, which its kernel takes back when it is used. */
+    record Ticket(int kernel, long number) {}
+
     Remote lookup(String name, String caller);
 
     Remote create(Order order, boolean mayExist, String caller);
@@ -36,9 +47,19 @@ public interface FrontDesk extends Remote {
      * Sends a vat a chain of messages, each to the result of the last, unless the caller's holder has used the key within
      * its lifetime. Then the result is that of the first time. It is for callers who have no session to keep their keys.
      *
-     * @param fingerprint of the request: a key cannot be used for two that differ
+     * @param fingerprint digests of the request, between spaces. It fails with {@code KeyReused} if the key's first
+     *     request had none of them.
      */
-    Promise<Object> callOnce(String key, String fingerprint, String vat, List<Packed> messages);
+    Promise<Keyed> callOnce(String key, String fingerprint, String vat, List<Packed> messages);
+
+    /** A ticket of the caller's own kernel, for the caller's holder. It lasts ten minutes. */
+    Promise<Ticket> newTicket();
+
+    /** Throws it, for a gateway to put its caller's failure on the list of those that nobody observed. */
+    void fail(Failure failure);
+
+    /** True the first time, and false once the ticket is used or out of date. */
+    Promise<Boolean> useTicket(Ticket ticket);
 
     /**
      * Checks a jar and stores it. The result comes once every kernel that runs the program has switched to it.

@@ -31,7 +31,10 @@ public interface Host extends FrontDesk {
     Promise<Integer> holdSession(String holder, String name, int kernel);
 
     /** At the key's shard. */
-    Promise<Object> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
+    Promise<Keyed> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
+
+    /** At the ticket's kernel. */
+    Promise<Boolean> takeTicket(String holder, long number);
 
     /** Nothing sends this, but format 1 may have saved one on its way. */
     Remote buildBeside(String neighbour, Order order);

@@ -14,6 +14,8 @@ interface HostSteps {
 
     void forgetKey(KeyedCalls.Key key);
 
+    void forgetTicket(long number);
+
     Remote findNow(String name, Reach reach);
 
     Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);

@@ -8,7 +8,9 @@ import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** One host's part of the idempotency keys that belong to no session: those that hash to it. */
 public record KeyedCalls(Table<Key, First> firsts, Scope scope) {
@@ -17,8 +19,13 @@ public record KeyedCalls(Table<Key, First> firsts, Scope scope) {
     /** Each holder of tokens has its own keys. */
     public record Key(String holder, String key) {}
 
-    /** The first request with a key. */
-    public record First(String fingerprint, Promise<Object> result) {}
+    /**
+     * The first request with a key.
+     *
+     * @param result of its last call
+     * @param start the result of its first call
+     */
+    public record First(String fingerprint, Promise<Object> result, Optional<Promise<Object>> start) {}
 
     /** The key was used before, for another request. */
     static final class KeyReused extends RuntimeException {
@@ -27,18 +34,27 @@ public record KeyedCalls(Table<Key, First> firsts, Scope scope) {
         }
     }
 
-    Promise<Object> call(Key key, String fingerprint, Remote target, List<Packed> messages) {
+    FrontDesk.Keyed call(Key key, String fingerprint, Remote target, List<Packed> messages) {
         First first = firsts.get(key);
         if (first == null) {
-            Handle last = References.exported(target, scope);
-            for (Packed message : messages) {
+            Handle start = scope.call(
+                    References.exported(target, scope), messages.getFirst().unpack(scope));
+            Handle last = start;
+            for (Packed message : messages.subList(1, messages.size())) {
                 last = scope.call(last, message.unpack(scope));
             }
-            first = new First(fingerprint, References.promise(last, Object.class));
+            first = new First(
+                    fingerprint,
+                    References.promise(last, Object.class),
+                    Optional.of(References.promise(start, Object.class)));
             firsts.put(key, first);
-        } else if (!first.fingerprint.equals(fingerprint)) {
+        } else if (Collections.disjoint(digests(first.fingerprint), digests(fingerprint))) {
             throw new KeyReused(key.key);
         }
-        return first.result;
+        return new FrontDesk.Keyed(first.start, first.result);
+    }
+
+    private static List<String> digests(String fingerprint) {
+        return List.of(fingerprint.split(" ", -1));
     }
 }

@@ -2,6 +2,7 @@ package dev.vatline.runtime.host;
 
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
@@ -68,21 +69,29 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     @Override
     public Promise<Integer> claimSession(String name) {
         Refusals.checkName("session", name);
-        String holder = Objects.requireNonNull(hosts().grant(), "only a client has a session")
-                .holder();
-        return hosts().shardOf(name).holdSession(holder, name, hosts().ownKernel());
+        return hosts().shardOf(name).holdSession(holder(), name, hosts().ownKernel());
     }
 
     @Override
-    public Promise<Object> callOnce(String key, String fingerprint, String vat, List<Packed> messages) {
-        String holder = Objects.requireNonNull(hosts().grant(), "only a client has keys")
-                .holder();
+    public void fail(Failure failure) {
+        throw failure;
+    }
+
+    @Override
+    public Promise<Boolean> useTicket(Ticket ticket) {
+        boolean isKnown = ticket.kernel() >= 0
+                && ticket.kernel() < hosts().topology().regions().size();
+        return isKnown ? hosts().at(ticket.kernel()).takeTicket(holder(), ticket.number()) : Promise.of(false);
+    }
+
+    @Override
+    public Promise<Keyed> callOnce(String key, String fingerprint, String vat, List<Packed> messages) {
         if (key.length() > KeyedCalls.KEY_CHARS || fingerprint.length() > KeyedCalls.KEY_CHARS || messages.isEmpty()) {
             throw new Refusal(
                     "a keyed call needs a message, and a key of up to " + KeyedCalls.KEY_CHARS + " characters");
         }
         return hosts().shardOf(key)
-                .callUnlessKnown(new KeyedCalls.Key(holder, key), fingerprint, lookup(vat, ""), messages);
+                .callUnlessKnown(new KeyedCalls.Key(holder(), key), fingerprint, lookup(vat, ""), messages);
     }
 
     @Override
@@ -125,6 +134,11 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         var parts = hosts().askEveryShard(
                         shard -> shard.listShard(page.prefix(), page.after(), page.share(), page.reach()));
         return after(parts).mergeEntries(parts, page);
+    }
+
+    final String holder() {
+        return Objects.requireNonNull(hosts().grant(), "only a client can ask this")
+                .holder();
     }
 
     private void requireAdministrator(String what) {

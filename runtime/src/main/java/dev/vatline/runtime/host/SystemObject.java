@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
+import dev.vatline.api.Timer;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.values.Packed;
 import java.time.Duration;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class SystemObject extends Reception {
     private record SessionName(String holder, String name) {}
 
+    private record UnusedTicket(String holder, Timer expiry) {}
+
+    private static final Duration TICKET_LIFETIME = Duration.ofMinutes(10);
     private static final int MOST_SESSION_NAMES = 100_000;
 
     private final Table<String, Shard.Listing> vats = table();
@@ -33,6 +37,7 @@ public final class SystemObject extends Reception {
 
     private final Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
     private final Table<String, Remote> queues = table();
+    private final Table<Long, UnusedTicket> tickets = table();
 
     private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
@@ -64,13 +69,37 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Promise<Object> callUnlessKnown(
+    public Promise<Keyed> callUnlessKnown(
             KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages) {
         requireHost();
         if (!keyedCalls.containsKey(key)) {
             after(hosts.keyLifetime()).forgetKey(key);
         }
-        return new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages);
+        return Promise.of(new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages));
+    }
+
+    @Override
+    public Promise<Ticket> newTicket() {
+        long number = uniqueId();
+        tickets.put(number, new UnusedTicket(holder(), schedule(TICKET_LIFETIME, steps -> steps.forgetTicket(number))));
+        return Promise.of(new Ticket(hosts.ownKernel(), number));
+    }
+
+    @Override
+    public Promise<Boolean> takeTicket(String holder, long number) {
+        requireHost();
+        UnusedTicket ticket = tickets.get(number);
+        if (ticket == null || !ticket.holder.equals(holder)) {
+            return Promise.of(false);
+        }
+        ticket.expiry.cancel();
+        tickets.remove(number);
+        return Promise.of(true);
+    }
+
+    @Override
+    public void forgetTicket(long number) {
+        tickets.remove(number);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class DigestedRows implements Rows {
     private static final byte[] DIGEST_KEY = {Recorder.SPACE + 1};
     /** The one row that no leader writes. */
-    private static final byte[] RESTORED_KEY = Restored.row().key();
+    private static final byte[] RESTORED_KEY = Restored.row(0).key();
 
     private static final int MOST_ROWS = 1_000_000;
 

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Census;
 import dev.vatline.platform.wire.ToNode;
@@ -237,5 +239,28 @@ class CallsTest extends ClientTestBase {
             Desk theirs = other.lookup("west", Desk.class);
             assertThatThrownBy(() -> west.setNext(theirs)).hasMessageContaining("another client");
         }
+    }
+
+    enum Old {
+        OPEN
+    }
+
+    interface OldLight extends Remote {
+        Promise<Old> show(String state);
+    }
+
+    interface Light extends Remote {
+        Promise<String> show(String state);
+    }
+
+    @Test
+    void aResultThatOnlyANewerVersionCouldReadIsAFailure() {
+        OldLight light = Promise.of(client.export(Light.class, Promise::of)).as(OldLight.class);
+        assertThat(client.await(light.show("OPEN"))).isEqualTo(Old.OPEN);
+        Promise<Old> newer = light.show("FROZEN");
+        assertFails(() -> client.await(newer), Failure.Certainty.UNKNOWN, "UnreadableResult");
+        assertThat(client.future(newer).exceptionNow())
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining("FROZEN");
     }
 }

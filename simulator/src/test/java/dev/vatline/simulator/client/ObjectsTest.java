@@ -1,5 +1,6 @@
 package dev.vatline.simulator.client;
 
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.THREW;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -144,7 +145,7 @@ class ObjectsTest extends ClientTestBase {
     void aSkippedRequestDoesNotLoseTheObjectsThatItMentions() {
         client.await(client.once("key", () -> clientsDesk.listen(_ -> Promise.of(1L))));
         Desk.Listener second = _ -> Promise.of(2L);
-        client.await(client.once("key", () -> clientsDesk.listen(second)));
+        assertFails(() -> client.await(client.once("key", () -> clientsDesk.listen(second))), NOT_RUN, "KeyReused");
         assertThat(operator.await(desk.announce(0))).isEqualTo(1);
 
         client.await(clientsDesk.listen(second));

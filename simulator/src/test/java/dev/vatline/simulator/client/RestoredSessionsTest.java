@@ -97,6 +97,24 @@ class RestoredSessionsTest extends ClientTestBase {
         assertThat(callIds).hasSize(200).doesNotHaveDuplicates().isSorted();
     }
 
+    @Test
+    void aLaterRestoreOfTheSameBackupRepeatsNoCallIdOfAnEarlierOne() {
+        List<Long> callIds = new ArrayList<>();
+        Client feed = feedIn(world);
+        feed.await(desk(feed, "desk", 4).listen(listenerOf(feed, callIds)));
+        Restore backup = Backups.take(world, folder);
+        for (int hours = 1; hours <= 2; hours++) {
+            Client client = feedIn(World.plan()
+                    .startingAt(world.now().plus(Duration.ofHours(hours)))
+                    .restoring(backup)
+                    .start());
+            listenerOf(client, callIds);
+            Desk found = client.await(client.lookup("desk", Desk.class));
+            upTo(100).stream().map(found::announce).toList().forEach(client::await);
+        }
+        assertThat(callIds).hasSize(200).doesNotHaveDuplicates();
+    }
+
     private static Desk.Listener listenerOf(Client client, List<Long> callIds) {
         return client.publish("listener", Desk.Listener.class, number -> {
             callIds.add(client.callId());

@@ -139,10 +139,11 @@ class SavedReplicasTest {
             printed.add(line);
             return Promise.of(42L);
         });
-        assertThat(client.await(client.once("paid", () -> busy.add(-1)))).isEqualTo(5);
-        assertThat(client.await(client.once("waiting", () -> busy.add(-1)))).isEqualTo(115);
-        assertThat(client.await(client.once("read", bob::document))).isEqualTo(DEED);
-        assertThat(client.await(client.once("printed", () -> bob.printOn(printer, "again"))))
+        assertThat(client.await(client.once("paid", () -> busy.add(5)))).isEqualTo(5);
+        assertThat(client.await(client.once("waiting", () -> busy.add(100)))).isEqualTo(115);
+        Vault ann = client.lookup("ann", Vault.class);
+        assertThat(client.await(client.once("read", ann::document))).isEqualTo(DEED);
+        assertThat(client.await(client.once("printed", () -> bob.printOn(printer, "receipt"))))
                 .isEqualTo(42);
         assertThat(printed).containsExactly("receipt");
         assertThat(client.await(busy.add(0))).isEqualTo(1115);

@@ -36,12 +36,12 @@ public sealed interface FromClient {
             @Nullable Trace trace) implements FromClient {}
 
     /**
-     * Makes a request idempotent. If the session has seen {@code key}, the acts are skipped, and {@code result} becomes
-     * a promise for the first request's result, kept once.
+     * Makes a request idempotent. If the session has seen {@code key}, the acts are skipped. {@code result} then becomes
+     * a promise for the first request's result, kept once, or fails if their fingerprints differ.
      *
      * @param result a promise that the request makes and keeps once. It keeps and releases nothing else.
      */
-    record Once(String key, long result) {}
+    record Once(String key, long result, Fingerprint fingerprint) {}
 
     /** Says that every event up to this number has been handled. */
     record Acknowledge(long event) implements FromClient {}
@@ -70,7 +70,10 @@ public sealed interface FromClient {
                 out.tag(1)
                         .number(request.sequence)
                         .list(request.acts, ClientActs::write)
-                        .optional(request.once, (once, to) -> to.text(once.key).name(once.result))
+                        .optional(
+                                request.once,
+                                (once, to) ->
+                                        once.fingerprint.write(to.text(once.key).name(once.result)))
                         .optional(request.trace, Trace::write);
             case Acknowledge(long event) -> out.tag(2).number(event);
             case Leave _ -> out.tag(3);
@@ -85,7 +88,7 @@ public sealed interface FromClient {
                 new Request(
                         in.number(),
                         in.list(ClientActs::read),
-                        in.optional(from -> new Once(from.text(), from.name())),
+                        in.optional(from -> new Once(from.text(), from.name(), Fingerprint.read(from))),
                         in.optional(Trace::read));
             case 2 -> new Acknowledge(in.number());
             case 3 -> new Leave();

@@ -1,0 +1,77 @@
+package dev.vatline.client;
+
+import static dev.vatline.wire.session.Fingerprint.mix;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.vatline.base.Names;
+import dev.vatline.values.ValueHash;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import dev.vatline.wire.session.Fingerprint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Takes the fingerprint of a block of calls, once its handles have the kernel's names. */
+final class Fingerprinter {
+    private static final long HOST = -1;
+    private static final long OWN = -2;
+
+    private final Map<Held, Integer> stepsByResult = new HashMap<>();
+    private final List<Fingerprint.Mention> mentions = new ArrayList<>();
+    private long sum;
+    private long own;
+
+    private Fingerprinter() {}
+
+    static Fingerprint of(Draft draft, Held result) {
+        var print = new Fingerprinter();
+        for (int index = 0; index < draft.steps.size(); index++) {
+            print.add(index, draft.steps.get(index));
+        }
+        print.add(mix(-1, 0), result);
+        return new Fingerprint(print.sum, print.own, print.mentions);
+    }
+
+    private void add(int index, Draft.Step step) {
+        if (step instanceof Draft.Call call) {
+            add(mix(index, 0), Binder.targetOf(call));
+            add(mix(index, 1), call.message(), call.mentions());
+            if (call.result() != null) {
+                stepsByResult.put(call.result(), index);
+            }
+        } else if (step instanceof Draft.Resolve resolve) {
+            add(mix(index, 2), resolve.resolver());
+            switch (resolve.outcome()) {
+                case Outcome.Data(Value value) -> add(mix(index, 3), value, resolve.mentions());
+                case Outcome.Reference _ ->
+                    add(mix(index, 4), resolve.mentions().getFirst());
+                case Outcome.Failure failure ->
+                    sum += Fingerprint.term(
+                            mix(index, 5),
+                            Fingerprint.hash((failure.type() + ": " + failure.message()).getBytes(UTF_8)));
+            }
+        }
+    }
+
+    private void add(long place, Value value, List<Held> references) {
+        var hash = new ValueHash(value);
+        sum += Fingerprint.term(place, hash.hash());
+        hash.places().forEach(inner -> add(mix(place, inner.path()), references.get(inner.reference())));
+    }
+
+    private void add(long place, Held held) {
+        Integer step = stepsByResult.get(held);
+        if (step != null) {
+            sum += Fingerprint.term(place, OWN - 1 - step);
+        } else if (Names.isHost(held.claim.kernelName)) {
+            sum += Fingerprint.term(place, HOST);
+        } else if (held.export == null ? held.isOwn : !held.export.isPublished()) {
+            sum += Fingerprint.term(place, OWN);
+            own += Fingerprint.term(place, held.name());
+        } else {
+            mentions.add(new Fingerprint.Mention(place, held.claim.kernelName));
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.vatline.gateway.session;
+
+import dev.vatline.api.Failure;
+import dev.vatline.api.Promise;
+import dev.vatline.gateway.web.Rejection;
+import dev.vatline.gateway.web.Reply;
+import dev.vatline.gateway.web.Request;
+import dev.vatline.gateway.web.Routes;
+import dev.vatline.runtime.host.FrontDesk.Ticket;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Runs a browser's POST at most once. A browser sends one again, unasked, when its connection drops before the answer, and
+ * the copy looks just like a second request that the page meant. So a POST is first redirected to an address with a ticket
+ * in it, and runs only if it is the first to use that ticket, on whichever node.
+ *
+ * @param refusal the answer to a request that is not run
+ */
+public record ResendGuard(
+        Sessions sessions, Routes.Handler handler, BiFunction<Request, Failure, CompletionStage<Reply>> refusal)
+        implements Routes.Handler {
+    private static final String PARAMETER = "ticket";
+    private static final Pattern TICKET = Pattern.compile("(\\d{1,5})\\.(\\d{1,19})");
+
+    @Override
+    public CompletionStage<Reply> handle(Request request) {
+        String ticket = request.parameter(PARAMETER);
+        if (ticket != null) {
+            return use(request, parse(ticket));
+        }
+        // Every browser puts this header on every POST.
+        return request.header("origin") == null ? handler.handle(request) : redirect(request);
+    }
+
+    private CompletionStage<Reply> redirect(Request request) {
+        var call = new SharedCall(request, sessions);
+        call.whenThereIsRoom(() -> {
+            Promise<Ticket> ticket = call.hold(call.relay().frontDesk().newTicket());
+            call.whenSettled(
+                    ticket,
+                    () -> answer(
+                            call,
+                            ticket.failure()
+                                    .map(failure -> refusal.apply(
+                                            request,
+                                            new Failure(
+                                                    Failure.Certainty.NOT_RUN,
+                                                    "Unavailable",
+                                                    failure.message(),
+                                                    "gateway")))
+                                    .orElseGet(() -> Reply.text(307, "")
+                                            .with("Location", location(ticket.get()))
+                                            .now())));
+        });
+        return call.reply();
+    }
+
+    private CompletionStage<Reply> use(Request request, Ticket ticket) {
+        var call = new SharedCall(request, sessions);
+        call.whenThereIsRoom(() -> {
+            Promise<Boolean> isFirst = call.hold(call.relay().frontDesk().useTicket(ticket));
+            call.whenSettled(
+                    isFirst,
+                    () -> answer(
+                            call,
+                            isFirst.succeeded() && isFirst.get()
+                                    ? handler.handle(request)
+                                    : refusal.apply(request, notRunAgain(isFirst))));
+        });
+        return call.reply();
+    }
+
+    private static Failure notRunAgain(Promise<Boolean> isFirst) {
+        return isFirst.failure()
+                .map(failure -> new Failure(Failure.Certainty.UNKNOWN, failure.type(), failure.message(), "gateway"))
+                .orElse(new Failure(
+                        Failure.Certainty.UNKNOWN,
+                        "Resent",
+                        "the connection dropped, and the browser sent this request again. The copy did not run, and the first may have",
+                        "gateway"));
+    }
+
+    private static void answer(SharedCall call, CompletionStage<Reply> reply) {
+        var _ = reply.handle((value, failure) ->
+                failure == null ? call.reply().complete(value) : call.reply().completeExceptionally(failure));
+    }
+
+    /** It is relative, so that it also holds behind a proxy. */
+    private static String location(Ticket ticket) {
+        return "?" + PARAMETER + "=" + ticket.kernel() + "." + ticket.number();
+    }
+
+    private static Ticket parse(String text) {
+        Matcher parts = TICKET.matcher(text);
+        if (!parts.matches()) {
+            throw new Rejection(400, "BadRequest", "this is not a ticket that a node gave");
+        }
+        return new Ticket(Integer.parseInt(parts.group(1)), Long.parseUnsignedLong(parts.group(2)));
+    }
+}

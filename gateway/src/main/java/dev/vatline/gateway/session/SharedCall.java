@@ -1,0 +1,69 @@
+package dev.vatline.gateway.session;
+
+import dev.vatline.api.Promise;
+import dev.vatline.client.Relay;
+import dev.vatline.gateway.web.Reply;
+import dev.vatline.gateway.web.Request;
+import dev.vatline.values.Handle;
+import dev.vatline.values.References;
+import io.netty.channel.ChannelFutureListener;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** One HTTP request's use of its token's shared session. All that it holds is let go once it has its reply. */
+public final class SharedCall {
+    private final Relay relay;
+    private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+
+    public SharedCall(Request request, Sessions sessions) {
+        Sessions.Shared session = sessions.join(request);
+        relay = session.relay();
+        // A call that has been sent still runs if the caller goes away.
+        ChannelFutureListener gone = _ -> reply.complete(Reply.text(499, "the caller has gone"));
+        var _ = request.socket().closeFuture().addListener(gone);
+        var _ = reply.whenComplete((_, _) -> {
+            request.socket().closeFuture().removeListener(gone);
+            session.leave();
+        });
+    }
+
+    public Relay relay() {
+        return relay;
+    }
+
+    public CompletableFuture<Reply> reply() {
+        return reply;
+    }
+
+    /** Runs a task once more may be sent, unless the caller has gone by then. */
+    public void whenThereIsRoom(Runnable task) {
+        if (!reply.isDone() && relay.hasRoom(() -> whenThereIsRoom(task))) {
+            guard(task);
+        }
+    }
+
+    /** Takes over the result of a call. */
+    public <P extends Promise<?>> P hold(P result) {
+        var _ = reply.whenComplete((_, _) -> relay.drop(handle(result)));
+        return result;
+    }
+
+    /** Runs a task once a promise has settled, unless the caller has gone by then. */
+    public void whenSettled(Promise<?> promise, Runnable task) {
+        relay.whenSettled(handle(promise), () -> guard(task));
+    }
+
+    private void guard(Runnable task) {
+        try {
+            if (!reply.isDone()) {
+                task.run();
+            }
+        } catch (RuntimeException failure) {
+            reply.completeExceptionally(failure);
+        }
+    }
+
+    private static Handle handle(Promise<?> promise) {
+        return Objects.requireNonNull(References.handleOf(promise));
+    }
+}

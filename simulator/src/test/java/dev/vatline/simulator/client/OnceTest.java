@@ -1,0 +1,147 @@
+package dev.vatline.simulator.client;
+
+import static dev.vatline.api.Failure.Certainty.NOT_RUN;
+import static dev.vatline.api.Failure.Certainty.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An idempotency key belongs to one request. */
+class OnceTest extends ClientTestBase {
+    record Batch(Set<String> tags, Map<String, Long> fees, Map<Desk, Long> amounts, List<Desk> route) {}
+
+    interface Clearing extends Remote {
+        Promise<Integer> clear(Batch batch);
+    }
+
+    static final class House extends Durable<Void> implements Clearing {
+        private int cleared;
+
+        @Override
+        public Promise<Integer> clear(Batch batch) {
+            return Promise.of(++cleared);
+        }
+    }
+
+    private final Client operator = world.client("south");
+    private final Desk annsDesk = desk(operator, "ann", WEST);
+    private final Desk bobsDesk = desk(operator, "bob", WEST);
+    private final SimulatedClient process = world.clientProcess("feed", "east", options -> options.named("feed"));
+    private Client client = process.client();
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherTargetMethodOrArgumentIsRefusedAsNotRun(boolean areTargetsKnown) {
+        Desk ann = areTargetsKnown ? client.await(find("ann")) : find("ann");
+        Desk bob = areTargetsKnown ? client.await(find("bob")) : find("bob");
+        Promise<Integer> first = client.once("key", () -> ann.note(5));
+        List<Promise<?>> others = List.of(
+                client.once("key", () -> bob.note(5)),
+                client.once("key", () -> ann.note(900)),
+                client.once("key", () -> ann.announce(5)),
+                client.once("key", () -> ann.another().note(5)),
+                client.once("key", () -> {
+                    Promise<Integer> result = ann.note(5);
+                    bob.tell(1);
+                    return result;
+                }));
+        Promise<Integer> again = client.once("key", () -> ann.note(5));
+
+        others.forEach(other -> assertFails(() -> client.await(other), NOT_RUN, "KeyReused"));
+        assertThat(List.of(client.await(first), client.await(again))).containsOnly(1);
+        assertThat(operator.await(annsDesk.notes())).containsExactly(5L);
+        assertThat(operator.await(bobsDesk.notes())).isEmpty();
+        world.skip(Duration.ofDays(2));
+        world.assertTablesEmpty();
+    }
+
+    @Test
+    void theNextProcessMayReachTheSameObjectAnotherWay() {
+        operator.await(bobsDesk.setNext(annsDesk));
+        Desk ann = find("ann");
+        Desk made = client.await(client.once("key", () -> ann.another()));
+        client.await(made.note(1));
+
+        client = process.restart();
+        Desk throughBob = find("bob").next();
+        Promise<Integer> behind = client.once("key", throughBob::another).note(2);
+        Desk nobody = find("nobody");
+
+        assertFails(() -> client.await(client.once("key", nobody::another)), UNKNOWN, "NoSuchVat");
+        assertThat(client.await(behind)).isEqualTo(2);
+    }
+
+    @Test
+    void theNextProcessBringsItsOwnObjectsAndPromises() {
+        client.await(client.once("object", () -> find("ann").listen(Promise::of)));
+        client.await(client.once(
+                "promise", () -> find("ann").wrap(client.<Long>newPromise().promise())));
+
+        client = process.restart();
+
+        assertThat(client.await(client.once("object", () -> find("ann").listen(Promise::of))))
+                .isFalse();
+        assertThat(client.await(client.once(
+                        "promise",
+                        () -> find("ann").wrap(client.<Long>newPromise().promise()))))
+                .hasSize(1);
+    }
+
+    @Test
+    void theOrderOfSetsAndMapsDoesNotCountAndAllElseDoes() {
+        operator.await(operator.create("house", Clearing.class, Blueprint.of(House.class)));
+        desk(operator, "cy", WEST);
+        var random = new Random(1);
+        for (int round = 0; round < 8; round++) {
+            client = process.restart();
+            assertThat(client.await(clear(random, "ann", "bob", "cy", "ann", "bob")))
+                    .isOne();
+        }
+        assertFails(() -> client.await(clear(random, "ann", "cy", "bob", "ann", "bob")), NOT_RUN, "KeyReused");
+        assertFails(() -> client.await(clear(random, "ann", "bob", "cy", "bob", "ann")), NOT_RUN, "KeyReused");
+    }
+
+    @Test
+    void keysWithHalfOfASurrogatePairCannotCollide() {
+        assertThatThrownBy(() -> client.once("a\uD800", () -> find("ann").note(1)))
+                .hasMessageContaining("surrogate");
+    }
+
+    private Promise<Integer> clear(Random random, String... names) {
+        Map<String, Long> fees = new LinkedHashMap<>();
+        shuffled(random, List.of("a", "bb", "ccc")).forEach(name -> fees.put(name, (long) name.length()));
+        Map<Desk, Long> amounts = new LinkedHashMap<>();
+        shuffled(random, List.of(0, 1, 2)).forEach(index -> amounts.put(find(names[index]), index / 2L));
+        var batch =
+                new Batch(new LinkedHashSet<>(fees.keySet()), fees, amounts, List.of(find(names[3]), find(names[4])));
+        return client.once("key", () -> client.lookup("house", Clearing.class).clear(batch));
+    }
+
+    private static <T> List<T> shuffled(Random random, List<T> items) {
+        List<T> copy = new ArrayList<>(items);
+        Collections.shuffle(copy, random);
+        return copy;
+    }
+
+    private Desk find(String name) {
+        return client.lookup(name, Desk.class);
+    }
+}
