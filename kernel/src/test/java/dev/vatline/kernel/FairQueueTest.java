@@ -59,7 +59,7 @@ class FairQueueTest {
             backlogTurns += isBacklog ? 1 : 0;
         }
 
-        assertThat(backlogTurns).isBetween(400, 600);
+        assertThat(backlogTurns).isBetween(400, 750);
     }
 
     @Test

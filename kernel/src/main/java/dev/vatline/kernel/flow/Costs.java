@@ -3,7 +3,7 @@ package dev.vatline.kernel.flow;
 /** What work counts as, and how much of it one flow may do before others have a turn. */
 public final class Costs {
     /** What a frame counts as on a link, beside its bytes: small ones take their receiver longer than their size suggests. */
-    public static final int FRAME_BYTES = 256;
+    public static final int FRAME_BYTES = 192;
 
     /** A larger frame is cut up, so that other flows' frames can go between its parts. Half of this is a quantum on a link. */
     public static final int CHUNK_BYTES = 128 << 10;

@@ -17,13 +17,13 @@ import java.util.function.LongSupplier;
  * that depends on no program.
  */
 public final class Grants {
-    /** 5 MiB, which is enough for 60 MiB a second between regions. More would wait in a socket, ahead of other flows. */
-    public static final int MOST_LINK_CHUNKS = 40;
+    /** 6 MiB, which is enough for 70 MiB a second between regions. More would wait in a socket, ahead of other flows. */
+    public static final int MOST_LINK_CHUNKS = 48;
 
     /** Both ends forget a grant that has not been used for this long. */
     public static final long LAPSE_MILLIS = 1_000;
 
-    private static final int MOST_BUDGET_CHUNKS = 96;
+    private static final int MOST_BUDGET_CHUNKS = 128;
     private static final int MOST_ALLOWANCE_CHUNKS = 8;
 
     /** What each piece of waiting work takes from the budget. */
@@ -89,7 +89,7 @@ public final class Grants {
         share.wantedBytes = wantedBytes;
         long targetBytes = targetBytes(share);
         setWindow(share, Math.clamp(share.windowBytes - bytes, -mostGrantBytes, targetBytes), nowMillis);
-        if (!share.isInLine && share.windowBytes < targetBytes - targetBytes / 4) {
+        if (!share.isInLine && share.windowBytes < targetBytes - Math.min(targetBytes / 4, mostGrantBytes)) {
             share.isInLine = true;
             line.add(share);
         }

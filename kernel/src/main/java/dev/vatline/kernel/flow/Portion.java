@@ -8,7 +8,7 @@ package dev.vatline.kernel.flow;
  * that step has committed.
  */
 public final class Portion {
-    /** A portion's size, in {@link Costs}. The rest after it is no longer, however slow the disk. */
+    /** A portion's size, in {@link Costs}. The rest after one is no longer than it cost, however slow the disk. */
     public static final long NANOS = 2_000_000;
 
     /** Heavy work is slowed by a log that others keep busy, and never stopped. */
@@ -24,12 +24,13 @@ public final class Portion {
     private Phase phase = Phase.OPEN;
     private long spentNanos;
     private long sealedNanos;
+    private long sealedCostNanos;
     private int committingBatches;
     private int awaitedBatches;
 
     /** @param isStrained whether the log or the checkpoint is falling behind */
     public boolean hasRoom(long nowNanos, boolean isStrained) {
-        long restNanos = isStrained ? STRAINED_REST_NANOS : awaitedBatches > 0 ? NANOS : 0;
+        long restNanos = Math.max(isStrained ? STRAINED_REST_NANOS : 0, awaitedBatches > 0 ? sealedCostNanos : 0);
         if (phase == Phase.COMMITTING && nowNanos - sealedNanos >= restNanos) {
             phase = Phase.OPEN;
         }
@@ -48,11 +49,12 @@ public final class Portion {
     public void sealed(long nowNanos) {
         committingBatches++;
         if (isSpent()) {
-            spentNanos = 0;
             if (phase == Phase.OPEN) {
                 sealedNanos = nowNanos;
+                sealedCostNanos = spentNanos;
                 phase = Phase.SEALED;
             }
+            spentNanos = 0;
         }
     }
 

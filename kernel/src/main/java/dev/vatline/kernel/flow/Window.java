@@ -53,6 +53,9 @@ public final class Window {
     /** Slowing a vat costs its kernel a second queue, so that waits for this many times as much. */
     private static final int VAT_PATIENCE = 4;
 
+    /** From the soft limit to twice that, the pace halves this many times, down to the slowest. */
+    private static final int HALVINGS = 12;
+
     private long narrowUntilMillis;
     private long narrowBytes;
 
@@ -65,6 +68,12 @@ public final class Window {
     public static boolean isBusy(long queued, long queuedInKernel, long cachedRows, boolean isCheapToSlow) {
         long mostMail = Math.clamp(cachedRows / 16, LEAST_BUSY_MAIL, BUSY_KERNEL_MAIL);
         return queued > BUSY_VAT_MAIL && queuedInKernel > mostMail * (isCheapToSlow ? 1 : VAT_PATIENCE);
+    }
+
+    /** How fast a source may go that is past the soft limit, and is not ahead of anything that moves. */
+    public static long heldPace(long undeliveredBytes, long softBytes, long slowestBytesPerSecond) {
+        double halvingsLeft = HALVINGS * Math.max(0, 2 - (double) undeliveredBytes / (double) softBytes);
+        return (long) ((double) slowestBytesPerSecond * StrictMath.pow(2, halvingsLeft));
     }
 
     public boolean isNarrow(long nowMillis) {

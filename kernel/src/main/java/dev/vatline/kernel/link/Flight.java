@@ -10,7 +10,9 @@ final class Flight {
         long cost;
     }
 
-    private record Sent(long number, long lowestSequence, long cost, long sharedCost) {}
+    static final long NONE = Long.MIN_VALUE;
+
+    private record Sent(long number, long millis, long lowestSequence, long cost, long sharedCost) {}
 
     private final Deque<Sent> packets = new ArrayDeque<>(2);
     private final Total total;
@@ -36,13 +38,14 @@ final class Flight {
     }
 
     /** Adds a chunk to a packet, which is the latest. */
-    void add(long number, Chunk chunk, boolean isShared) {
+    void add(long number, long nowMillis, Chunk chunk, boolean isShared) {
         Sent before = !packets.isEmpty() && packets.getLast().number == number
                 ? packets.removeLast()
-                : new Sent(number, Long.MAX_VALUE, 0, 0);
+                : new Sent(number, nowMillis, Long.MAX_VALUE, 0, 0);
         long shared = isShared ? chunk.cost() : 0;
         packets.add(new Sent(
                 number,
+                nowMillis,
                 Math.min(before.lowestSequence, chunk.firstSequence()),
                 before.cost + chunk.cost(),
                 before.sharedCost + shared));
@@ -51,16 +54,17 @@ final class Flight {
         count(cost);
     }
 
-    /** Forgets the packets up to one, which have arrived or never will. Returns whether there were any. */
-    boolean land(long number) {
-        long before = cost;
+    /** Forgets the packets up to one, which have arrived or never will. Returns when the last was sent, or {@link #NONE}. */
+    long land(long number) {
+        long sentMillis = NONE;
         while (!packets.isEmpty() && packets.element().number <= number) {
             Sent sent = packets.remove();
+            sentMillis = sent.millis;
             cost -= sent.cost;
             sharedCost -= sent.sharedCost;
         }
         count(cost);
-        return cost < before;
+        return sentMillis;
     }
 
     /** Whether part of the bundle that starts with a frame is on its way, given that no earlier one is needed. */

@@ -3,6 +3,7 @@ package dev.vatline.kernel.link;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.flow.Grants;
+import dev.vatline.kernel.flow.Pacer;
 import dev.vatline.kernel.flow.Window;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,11 +19,6 @@ final class Link {
     private static final long NEVER = Long.MAX_VALUE;
     private static final int PACKET_BYTES = 256 << 10;
 
-    /** A large grant is used over several milliseconds, or it would all be ahead of the next small frame. */
-    private static final int BYTES_PER_MILLI = PACKET_BYTES;
-
-    private static final int MOST_PACED_MILLIS = 8;
-
     private static final int MAX_DOUBLINGS = 2;
 
     /** The report on less than this waits longer for other traffic. */
@@ -35,6 +31,7 @@ final class Link {
     private final Grants grants;
     private final Grants.Share share;
     private final Flight flight;
+    private final Pacer pacer = new Pacer();
 
     /** Its key in the set of links that wait for a time. */
     long scheduledMillis = NEVER;
@@ -50,8 +47,7 @@ final class Link {
     private long probeMillis = NEVER;
     private long owedSinceMillis = NEVER;
     private long silentSinceMillis = NEVER;
-    private long pacedMillis = NEVER;
-    private int leftBytes = BYTES_PER_MILLI;
+
     private int probes;
     private boolean owesReport;
     private boolean asks;
@@ -106,6 +102,7 @@ final class Link {
         probes = 0;
         probeMillis = NEVER;
         windowBytes = grants.allowanceBytes();
+        pacer.reset();
         rewind(nowMillis);
     }
 
@@ -140,26 +137,22 @@ final class Link {
         if (nowMillis - windowMillis >= Grants.LAPSE_MILLIS) {
             windowBytes = Math.min(windowBytes, grants.allowanceBytes());
         }
-        if (pacedMillis != nowMillis) {
-            // Only time in which it had something to send counts.
-            leftBytes = BYTES_PER_MILLI
-                    * (leftBytes > 0 || isBlocked ? 1 : Math.clamp(nowMillis - pacedMillis, 1, MOST_PACED_MILLIS));
-            pacedMillis = nowMillis;
-        }
         do {
-            List<Chunk> chunks = nextChunks(Math.min(leftBytes, PACKET_BYTES));
-            isBlocked = !outbox.unsent.isEmpty() && !canSend();
+            List<Chunk> chunks = nextChunks(nowMillis);
+            isBlocked = !outbox.unsent.isEmpty() && !hasRoom();
             hasAsked &= chunks.isEmpty();
             asks |= isBlocked && !hasAsked;
             hasAsked |= isBlocked;
             if (!chunks.isEmpty() || asks || owesReport) {
-                Output.ForKernel packet = packet(chunks, nowMillis);
-                outputs.add(packet);
-                leftBytes -= packet.packet().length;
+                outputs.add(packet(chunks, nowMillis));
             }
-        } while (canSend() && leftBytes > 0);
-        transmitMillis = canSend() ? nowMillis + 1 : NEVER;
-        leftBytes = outbox.unsent.isEmpty() ? Math.max(1, leftBytes) : leftBytes;
+        } while (maySendInTurn(nowMillis) || maySendShared());
+        if (isBlocked || outbox.unsent.isEmpty()) {
+            pacer.paused();
+            transmitMillis = NEVER;
+        } else {
+            transmitMillis = pacer.readyMillis();
+        }
         if (owedSinceMillis == NEVER && outbox.acknowledged() < outbox.sent()) {
             owedSinceMillis = nowMillis;
         }
@@ -172,7 +165,11 @@ final class Link {
         long before = outbox.acknowledged() + outbox.passed();
         outbox.acknowledge(report.received(), report.passed());
         // A higher number than it has sent was an earlier leader's.
-        boolean hasLanded = report.heard() <= lastSent && flight.land(report.heard());
+        long sentMillis = report.heard() <= lastSent ? flight.land(report.heard()) : Flight.NONE;
+        boolean hasLanded = sentMillis != Flight.NONE;
+        if (hasLanded) {
+            pacer.measured(nowMillis - sentMillis);
+        }
         windowBytes = report.windowBytes();
         windowMillis = nowMillis;
         if (hasLanded || outbox.acknowledged() + outbox.passed() > before) {
@@ -183,7 +180,7 @@ final class Link {
         long missing = outbox.acknowledged() + 1;
         if (missing <= outbox.sealed() && !flight.mayCarry(missing) && !outbox.unsent.startsWith(missing)) {
             rewind(nowMillis);
-        } else if (isBlocked && canSend()) {
+        } else if (isBlocked && (hasRoom() || maySendShared())) {
             transmitBy(nowMillis, true);
         }
     }
@@ -199,24 +196,31 @@ final class Link {
     }
 
     /** A packet ends with any chunk that is only part of a bundle, so that the receiver can check it before it acts. */
-    private List<Chunk> nextChunks(int mostBytes) {
+    private List<Chunk> nextChunks(long nowMillis) {
         List<Chunk> chunks = new ArrayList<>();
-        for (int bytes = 0; bytes < mostBytes && canSend(); ) {
-            boolean isInTurn = hasRoom();
+        for (int bytes = 0; bytes < PACKET_BYTES && (maySendInTurn(nowMillis) || maySendShared()); ) {
+            boolean isInTurn = maySendInTurn(nowMillis);
             long queue = isInTurn ? outbox.unsent.next() : SendQueue.SHARED;
             Chunk chunk = outbox.takeChunk(queue, isInTurn);
             chunks.add(chunk);
-            flight.add(lastSent + 1, chunk, queue == SendQueue.SHARED);
+            flight.add(lastSent + 1, nowMillis, chunk, queue == SendQueue.SHARED);
+            if (queue != SendQueue.SHARED) {
+                pacer.sent(chunk.cost(), nowMillis);
+            }
             bytes += chunk.count() > 1 ? PACKET_BYTES : chunk.bytes().length;
         }
         return chunks;
     }
 
-    /** Light flows may overdraw a window that heavy ones have filled, or they would wait for a round trip. */
-    private boolean canSend() {
-        return hasRoom()
-                ? !outbox.unsent.isEmpty()
-                : outbox.unsent.hasShared() && flight.sharedCost() < Math.min(windowBytes, grants.allowanceBytes());
+    private boolean maySendInTurn(long nowMillis) {
+        return !outbox.unsent.isEmpty() && hasRoom() && pacer.isReady(nowMillis);
+    }
+
+    /** Light flows keep the allowance while heavy ones fill the window, or they would wait for a round trip. */
+    private boolean maySendShared() {
+        boolean isBesideHeavy = outbox.unsent.hasOwn() || flight.cost() > flight.sharedCost();
+        return outbox.unsent.hasShared()
+                && (hasRoom() || (isBesideHeavy && flight.sharedCost() < grants.allowanceBytes()));
     }
 
     private boolean hasRoom() {

@@ -110,6 +110,10 @@ final class SendQueue {
         }
     }
 
+    boolean hasOwn() {
+        return !own.isEmpty();
+    }
+
     boolean hasShared() {
         return !shared.runs.isEmpty();
     }

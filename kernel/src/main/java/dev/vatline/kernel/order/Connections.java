@@ -151,18 +151,18 @@ public final class Connections {
             debt.forgive();
             return 0;
         }
-        Connection row = connections.peek(vat, debt.connection());
-        boolean isHeld =
-                row != null && row.undeliveredBytes > caps.softBytes() && !row.window.isNarrow(store.timeMillis());
-        long restMillis = debt.pay(caps.slowestBytesPerSecond(), store.timeMillis());
-        return Math.min(restMillis, isHeld ? Window.HELD_POLL_MILLIS : Window.MOVING_POLL_MILLIS);
+        long pace = pace(vat, debt.connection(), debt.kernel());
+        boolean isHeld = !isAhead(vat, debt.connection(), debt.kernel());
+        return Math.min(
+                debt.pay(pace, store.timeMillis()), isHeld ? Window.HELD_POLL_MILLIS : Window.MOVING_POLL_MILLIS);
     }
 
     /** What a client that owes nothing may have unsaved. */
     public long allowanceOf(long session) {
-        long leastBytes = Math.ceilDiv(caps.slowestBytesPerSecond() * Window.CLIENT_PACE_MILLIS, 1000);
-        return Math.max(
-                leastBytes, Math.min(roomBytes(session, Charge.SESSION, Charge.SESSION), Window.MOST_CLIENT_BYTES));
+        long roomBytes = roomBytes(session, Charge.SESSION, Charge.SESSION);
+        long pace = roomBytes < 0 ? pace(session, Charge.SESSION, Charge.SESSION) : caps.slowestBytesPerSecond();
+        long pacedBytes = Math.ceilDiv(pace * Window.CLIENT_PACE_MILLIS, 1000);
+        return Math.min(Math.max(roomBytes, pacedBytes), Window.MOST_CLIENT_BYTES);
     }
 
     /** Resolves a place when a connection is down to half of the soft limit, and so is no longer cut. */
@@ -212,16 +212,35 @@ public final class Connections {
                 .toList();
     }
 
-    /** What is left of a connection's window. There is none while its source is ahead of its link, or of its own reading. */
+    /** What is left of a connection's window. */
     private long roomBytes(long vat, int connection, int kernel) {
-        if (mailboxes.isBehindWithAnswers(vat)
-                || (connection == Charge.SESSION ? links.isBehind(vat) : links.isBehind(vat, kernel))) {
+        Connection row = connections.peek(vat, connection);
+        if (isAheadOfItsOwn(vat, connection, kernel)) {
             return -1;
         }
-        Connection row = connections.peek(vat, connection);
         return row == null
                 ? caps.softBytes()
                 : row.window.bytes(caps.softBytes(), store.timeMillis()) - row.undeliveredBytes;
+    }
+
+    /** Bytes a second, for a connection that is past its window. */
+    private long pace(long vat, int connection, int kernel) {
+        Connection row = connections.peek(vat, connection);
+        return row == null || isAhead(vat, connection, kernel)
+                ? caps.slowestBytesPerSecond()
+                : Window.heldPace(row.undeliveredBytes, caps.softBytes(), caps.slowestBytesPerSecond());
+    }
+
+    /** Whether a connection that is past its window waits for something that will catch up by itself. */
+    private boolean isAhead(long vat, int connection, int kernel) {
+        Connection row = connections.peek(vat, connection);
+        return isAheadOfItsOwn(vat, connection, kernel) || (row != null && row.window.isNarrow(store.timeMillis()));
+    }
+
+    /** Whether a source has a long queue of its own in this kernel: for a link, or of answers to read. */
+    private boolean isAheadOfItsOwn(long vat, int connection, int kernel) {
+        return mailboxes.isBehindWithAnswers(vat)
+                || (connection == Charge.SESSION ? links.isBehind(vat) : links.isBehind(vat, kernel));
     }
 
     /** Tells whoever waits for a connection's present state, and removes its row if that has nothing left to say. */

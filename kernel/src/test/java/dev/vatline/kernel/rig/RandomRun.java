@@ -51,6 +51,9 @@ public final class RandomRun {
         if (!plan.weather().isEmpty() && plan.seed() % 5 < 2) {
             settings = settings.withConvoyMessages(1 + (int) (plan.seed() % 5));
         }
+        if (!plan.weather().isEmpty() && plan.seed() % 3 == 1) {
+            settings = settings.withChunkBytes(plan.seed() % 2 == 0 ? 64 : 512);
+        }
         if (plan.seed() % 4 == 2) {
             settings = settings.withBlobBytes(1);
         }

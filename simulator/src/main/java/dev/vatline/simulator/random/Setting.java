@@ -135,6 +135,7 @@ public record Setting(
                         usual.lastingSessionMillis(),
                         usual.idempotencyMillis())
                 .withConvoyMessages(!isTimed && seed % 5 == 1 ? 1 : usual.convoyMessages())
+                .withChunkBytes(!isTimed && seed % 3 == 1 ? 128 : usual.chunkBytes())
                 .withBlobBytes(seed % 4 == 2 ? 8 : usual.blobBytes())
                 .with(isCut() ? LOW_CAPS : isPaced() ? LOW_SOFT_LIMIT : Caps.DEFAULT));
     }
