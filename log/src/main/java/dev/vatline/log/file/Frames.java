@@ -30,9 +30,9 @@ final class Frames {
     private final long size;
     private byte[] window = new byte[0];
     private long windowOffset;
-    private long unreadableEnd;
+    private long firstUnreadable = Long.MAX_VALUE;
 
-    /** A reader of a file that nothing is writing. A sector that cannot be read counts as zeros. */
+    /** A reader of a file that nothing is writing. No frame is whole from the first unreadable sector on. */
     Frames(Disk.File file) {
         this.file = file;
         this.size = file.size();
@@ -68,7 +68,8 @@ final class Frames {
             return null;
         }
         int at = load(offset, HEADER_BYTES + length);
-        boolean intact = checksum(window, at + HEADER_BYTES, length) == (int) INT.get(window, at + BODY_CHECKSUM_AT);
+        boolean intact = offset + HEADER_BYTES + length <= firstUnreadable
+                && checksum(window, at + HEADER_BYTES, length) == (int) INT.get(window, at + BODY_CHECKSUM_AT);
         return intact ? new Decoder(window, at + HEADER_BYTES, length) : null;
     }
 
@@ -87,9 +88,9 @@ final class Frames {
         return false;
     }
 
-    /** Whether a sector at or after an offset has been found unreadable. It may have held any frame. */
-    boolean hasUnreadableFrom(long offset) {
-        return unreadableEnd > offset;
+    /** Whether a sector has been found unreadable. It may have held any frame. */
+    boolean hasUnreadableSector() {
+        return firstUnreadable != Long.MAX_VALUE;
     }
 
     /** Copies all that can be read. */
@@ -123,7 +124,7 @@ final class Frames {
         return (int) (offset - windowOffset);
     }
 
-    /** Finds bad sectors by halving, since a disk can take seconds to refuse each read. */
+    /** Gives zeros for bad sectors. It finds them by halving, since a disk can take seconds to refuse each read. */
     private byte[] read(long offset, int length) {
         try {
             return file.read(offset, length);
@@ -132,7 +133,7 @@ final class Frames {
             long firstSector = offset / SECTOR_BYTES;
             long sectors = Math.ceilDiv(offset + length, SECTOR_BYTES) - firstSector;
             if (sectors <= 1) {
-                unreadableEnd = Math.max(unreadableEnd, offset + length);
+                firstUnreadable = Math.min(firstUnreadable, offset);
             } else {
                 int half = (int) ((firstSector + sectors / 2) * SECTOR_BYTES - offset);
                 ByteBuffer.wrap(bytes).put(read(offset, half)).put(read(offset + half, length - half));

@@ -127,7 +127,7 @@ final class Segment implements Entry.Home, AutoCloseable {
             end = next;
         }
         boolean isBroken = frames.hasFrameAt(header.salt, end);
-        if (frames.hasFrameAfter(header.salt, end) || frames.hasUnreadableFrom(end)) {
+        if (frames.hasFrameAfter(header.salt, end) || frames.hasUnreadableSector()) {
             return Ending.DAMAGE;
         }
         return isBroken ? Ending.BROKEN_FRAME : Ending.NOTHING;
