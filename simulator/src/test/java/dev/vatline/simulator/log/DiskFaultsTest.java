@@ -96,6 +96,21 @@ final class DiskFaultsTest {
     }
 
     @Test
+    void aBadSectorIsDamageEvenIfItHeldOnlyZeros() {
+        for (int seed = 0; seed < 20; seed++) {
+            Group group = Group.started(seed, 1, LogTuning.DEFAULT);
+            Machine machine = group.leader();
+            machine.leadership.rows().put(new byte[] {9}, new byte[20_000]);
+            group.commit(1);
+            machine.kill();
+            machine.disk.misreadLastWrite();
+            machine.start();
+            group.run(3000);
+            assertThat(machine.status().role()).isIn(Role.LEADER, Role.WAITING);
+        }
+    }
+
+    @Test
     void failedUnlinksHarmNoCheckpoint() {
         Group group = Group.started(1, 1, LogTuning.TINY);
         group.leader().disk.failUnlinks(true);
