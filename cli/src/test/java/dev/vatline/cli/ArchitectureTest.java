@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -96,6 +97,18 @@ class ArchitectureTest {
                     .check(PRODUCT);
         }
         classes().should().resideInAnyPackage(listed.toArray(String[]::new)).check(PRODUCT);
+    }
+
+    @Test
+    void theNodesPackagesFormNoCycleAndKnowNothingOfWhatWiresThemUp() {
+        slices().matching("dev.vatline.node.(*)..").should().beFreeOfCycles().check(PRODUCT);
+        noClasses()
+                .that()
+                .resideInAPackage("dev.vatline.node.*..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("dev\\.vatline\\.node\\.(?!Tuning$)[A-Z][^.]*")
+                .check(PRODUCT);
     }
 
     @Test

@@ -22,10 +22,4 @@ public record Machine(
         Storage storage,
         LogTuning logTuning,
         long seed,
-        Supplier<Usage> usage) {
-    /** With no loop to spare for the control path. */
-    public Machine(
-            List<Loop> loops, Dialer dialer, Storage storage, LogTuning logTuning, long seed, Supplier<Usage> usage) {
-        this(loops, loops.getFirst(), dialer, storage, logTuning, seed, usage);
-    }
-}
+        Supplier<Usage> usage) {}

@@ -1,88 +1,96 @@
 package dev.vatline.node;
 
+import dev.vatline.kernel.Kernel;
+import dev.vatline.log.Leadership;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
-import dev.vatline.node.admin.Desk;
+import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.client.ClientAcceptor;
 import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
-import dev.vatline.node.peer.Channels;
+import dev.vatline.node.map.MapLeader;
+import dev.vatline.node.map.MapSync;
+import dev.vatline.node.map.TokenCheck;
 import dev.vatline.node.peer.ControlPath;
 import dev.vatline.node.peer.PeerHandshake;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.PeerRouter;
+import dev.vatline.node.peer.Sender;
+import dev.vatline.node.replica.KernelOpener;
+import dev.vatline.node.replica.Leaders;
+import dev.vatline.node.replica.LostHistories;
+import dev.vatline.node.replica.ReplicaHost;
+import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.Loop;
 import dev.vatline.platform.Peer;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.Topology;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One process of a cluster. It does no I/O of its own and starts no thread: all of that is in its {@link Machine}, so the
  * same code runs in production and in the simulator.
  *
- * <p>Each loop has a {@link Shard}, with its own replicas, connections and routes. The first loop also has what there is
- * only one of: the {@link Steward} of the charter, and the {@link Desk} and {@link Clerk} for operators' requests.
+ * <p>Each loop has a {@link Shard}, with its own replicas, clients and routes. The first loop also has what there is only
+ * one of: the {@link MapSync}, the comparison of clocks, and the {@link AdminRouter} and {@link AdminHandler}.
  */
 public final class Node implements Acceptor {
-    final Self self;
-    final Tuning tuning;
-    final Machine machine;
-    final KernelOpener opener;
-    final Consumer<Throwable> bugs;
-    final AtomicInteger clients = new AtomicInteger();
-    final List<Shard> shards = new ArrayList<>();
-    final ControlPath control;
-    final Steward steward;
-    final Desk desk;
-    final Clerk clerk;
-    final ClusterTime time;
-    final ClockComparison clocks;
+    private final Self self;
+    private final Machine machine;
+    private final Loop firstLoop;
+    private final ControlPath control;
+    private final Shards shards;
+    private final MapSync map;
+    private final TokenCheck tokens;
+    private final AdminRouter adminRouter;
+    private final AdminHandler adminHandler;
+    private final ClientAcceptor clients;
+    private final ClusterTime time;
+    private final ClockComparison clocks;
 
-    private final List<Channels> channels;
-
-    private Node(
-            Self self,
-            Tuning tuning,
-            Machine machine,
-            Function<Topology, KernelOpener> opener,
-            Consumer<Throwable> bugs) {
+    private Node(Self self, Tuning tuning, Machine machine, KernelOpener opener, Consumer<Throwable> bugs) {
         this.self = self;
-        this.tuning = tuning;
         this.machine = machine;
-        this.opener = opener.apply(self);
-        this.bugs = bugs;
+        firstLoop = machine.loops().getFirst();
         SplittableRandom seeds = new SplittableRandom(machine.seed());
-        for (int number = 0; number < machine.loops().size(); number++) {
-            shards.add(new Shard(this, number, seeds.split()));
-        }
-        channels = shards.stream().map(shard -> shard.channels).toList();
-        control = new ControlPath(machine.control(), self, machine.dialer(), seeds.split(), (sender, message) -> {
-            Shard owner = shardOf(message.group());
-            owner.loop.execute(() -> owner.take(sender, message));
-        });
-        shards.forEach(
-                shard -> control.watch(shard.channels, group -> shardOf(group).equals(shard)));
-        Shard first = shards.getFirst();
-        steward = new Steward(this, first);
-        desk = new Desk(first.loop, self, first.channels, seeds.nextLong());
-        clerk = new Clerk(this);
-        time = new ClusterTime(first.loop);
-        clocks = new ClockComparison(first.loop, self, first.channels, time, this::timeBecameKnown);
+        time = new ClusterTime(firstLoop);
+        control = new ControlPath(machine.control(), self, machine.dialer(), seeds.split(), this::takeFromControl);
+        Leaders leaders = new LocalLeaders(tuning, opener, bugs);
+        var options = new PeerRouter.Options(tuning.warmNodes(), tuning.secondCopies(), tuning.crowd());
+        shards = new Shards(IntStream.range(0, machine.loops().size())
+                .mapToObj(number ->
+                        new Shard(number, self, machine, options, control, leaders, seeds.split(), new FromShards()))
+                .toList());
+
+        PeerRouter peers = shards.first().peers;
+        map = new MapSync(firstLoop, self, machine.storage(), peers, tuning.checkInMillis(), new FromMap());
+        tokens = new TokenCheck(firstLoop, self, map);
+        adminRouter = new AdminRouter(firstLoop, self, peers.channels(), seeds.nextLong());
+        adminHandler = new AdminHandler(self, shards, adminRouter, this::report);
+        clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
+        clients = new ClientAcceptor(
+                self,
+                shards.all().stream().map(shard -> shard.clients).toList(),
+                new ClientAcceptor.Capacity(
+                        tuning.maxClients(), tuning.kernel().caps().packetBytes()),
+                tokens,
+                adminHandler::takeFromClient);
     }
 
     /**
@@ -98,11 +106,11 @@ public final class Node implements Acceptor {
             Machine machine,
             Function<Topology, KernelOpener> opener,
             Consumer<Throwable> bugs) {
-        Self self = new Self(name, Steward.load(machine.storage(), founding));
-        Node node = new Node(self, tuning, machine, opener, bugs);
-        node.shards.forEach(shard -> shard.loop.execute(shard::start));
-        node.shards.getFirst().loop.execute(node.steward::start);
-        node.shards.getFirst().loop.execute(node.clocks::start);
+        Self self = new Self(name, MapSync.load(machine.storage(), founding));
+        Node node = new Node(self, tuning, machine, opener.apply(self), bugs);
+        node.shards.tell(Shard::start);
+        node.firstLoop.execute(node.map::start);
+        node.firstLoop.execute(node.clocks::start);
         node.control.start();
         return node;
     }
@@ -120,12 +128,14 @@ public final class Node implements Acceptor {
                         connection,
                         name,
                         self,
-                        channels,
+                        shards.all().stream()
+                                .map(shard -> shard.peers.channels())
+                                .toList(),
                         control.channels(),
-                        steward::offered,
-                        steward::peerHas,
-                        shards.getFirst()::complain);
-            case Peer.Client _ -> new Doorman(this, connection);
+                        map::offered,
+                        map::peerHas,
+                        shards.first().complaints::log);
+            case Peer.Client _ -> clients.accepted(connection);
         };
     }
 
@@ -141,19 +151,19 @@ public final class Node implements Acceptor {
 
     /** As {@link #token}, but asks the cluster about a secret that is not known here. It answers on the first loop. */
     public void checkToken(String secret, TokenCheck.Asker asker) {
-        shards.getFirst().loop.execute(() -> TokenCheck.start(this, secret, asker));
+        firstLoop.execute(() -> tokens.start(secret, asker));
     }
 
     /** Gathers what every loop says of itself, and gives that to {@code then} on the first. Any thread may ask. */
     public void report(Consumer<NodeReport> then) {
-        this.<NodeReport>onEachShard(
-                (shard, done) -> done.accept(shard.report()),
+        shards.<NodeReport>ask(
+                (shard, done) -> done.accept(shard.report(time, machine.usage().get())),
                 parts -> then.accept(parts.stream().reduce(NodeReport::plus).orElseThrow()));
     }
 
     /** Puts a request to the cluster for an operator whose token has been checked. Any thread may ask. */
     public void administer(AdminRequest request, Consumer<AdminReply> reply) {
-        shards.getFirst().loop.execute(() -> desk.handle(request, reply));
+        firstLoop.execute(() -> adminRouter.handle(request, reply));
     }
 
     /**
@@ -163,55 +173,165 @@ public final class Node implements Acceptor {
      * @param exporter gets each span on the loop that committed it, and must not block
      */
     public void trace(int oneIn, Consumer<Span> exporter) {
-        shards.forEach(shard -> shard.loop.execute(() -> shard.tracer.configure(oneIn, exporter)));
+        shards.tell(shard -> shard.tracer.configure(oneIn, exporter));
     }
 
     /** Runs a task on the first loop once this node has been drained and removed from its cluster. */
     public void whenRemoved(Runnable task) {
-        shards.getFirst().loop.execute(() -> steward.whenRemoved(task));
+        firstLoop.execute(() -> map.whenRemoved(task));
     }
 
     /** The kernels that run here now. This reads every loop's state, so it is only for loops that share one thread. */
     public List<KernelDriver> drivers() {
-        return shards.stream().flatMap(shard -> shard.drivers().stream()).toList();
+        return shards.all().stream()
+                .flatMap(shard -> shard.replicas.drivers().stream())
+                .toList();
     }
 
     /** What each replica here says of itself. Like {@link #drivers}, it is only for loops that share one thread. */
     public List<ReplicaReport> replicas() {
-        return shards.stream()
-                .flatMap(shard -> shard.hosts.all().stream())
-                .map(Host::report)
+        return shards.all().stream()
+                .flatMap(shard -> shard.replicas.all().stream())
+                .map(ReplicaHost::report)
                 .toList();
     }
 
     /** Hands over what this node leads, closes its connections and files, and then runs {@code then}. */
     public void stop(Runnable then) {
-        shards.getFirst().loop.execute(steward::stop);
+        firstLoop.execute(map::stop);
         control.stop();
-        shards.getFirst().loop.execute(clocks::stop);
-        this.<Boolean>onEachShard(
-                (shard, done) -> shard.handOver(() -> done.accept(true)),
-                _ -> this.<Boolean>onEachShard((shard, done) -> shard.stop(() -> done.accept(true)), _ -> then.run()));
+        firstLoop.execute(clocks::stop);
+        shards.<Boolean>ask(
+                (shard, done) -> shard.replicas.handOver(() -> done.accept(true)),
+                _ -> shards.<Boolean>ask((shard, done) -> shard.stop(() -> done.accept(true)), _ -> then.run()));
+    }
+
+    /** Tells {@code otherwise} why, now or later, if the map has this node in another region. */
+    void requireRegion(String region, Consumer<String> otherwise) {
+        self.requireRegion(region, otherwise);
     }
 
     private void timeBecameKnown() {
-        shards.forEach(shard -> shard.loop.execute(() -> shard.hosts.all().forEach(Host::timeBecameKnown)));
+        shards.tell(shard -> shard.replicas.all().forEach(ReplicaHost::timeBecameKnown));
     }
 
-    /** Every node puts a group on the same loop's number, so that its log's packets need no hand-off. */
-    Shard shardOf(int group) {
-        return group == Charter.KEEPERS ? shards.getFirst() : shards.get(group % shards.size());
+    private void takeFromControl(Sender sender, PeerMessage.ForGroup message) {
+        Shard owner = shards.of(message.group());
+        owner.loop.execute(() -> owner.take(sender, message));
     }
 
-    /** Runs a task on every shard's loop, and gives their results to {@code then} on the first. */
-    <T> void onEachShard(BiConsumer<Shard, Consumer<T>> task, Consumer<List<T>> then) {
-        List<T> results = new ArrayList<>();
-        Consumer<T> gather = result -> shards.getFirst().loop.execute(() -> {
-            results.add(result);
-            if (results.size() == shards.size()) {
-                then.accept(results);
+    private final class FromShards implements Shard.Outlet {
+        @Override
+        public Shard ownerOf(int group) {
+            return shards.of(group);
+        }
+
+        @Override
+        public void received(Sender sender, PeerMessage.ForNode message) {
+            switch (message) {
+                case PeerMessage.OfMap ofMap -> map.received(sender, ofMap);
+                case PeerMessage.OfClocks ofClocks -> clocks.received(sender, ofClocks);
+                case PeerMessage.Ask(long id, byte[] request) -> {
+                    sender.reply(new PeerMessage.Here(self.charter().version()));
+                    adminHandler.answer(
+                            AdminRequest.decode(request),
+                            reply -> sender.reply(new PeerMessage.Answer(id, reply.encode())));
+                }
+                case PeerMessage.Answer(long id, byte[] reply) -> adminRouter.answered(id, AdminReply.decode(reply));
             }
-        });
-        shards.forEach(shard -> shard.loop.execute(() -> task.accept(shard, gather)));
+        }
+
+        @Override
+        public void lost(int node) {
+            adminRouter.lost(node);
+        }
+
+        @Override
+        public void mapRouteChanged() {
+            firstLoop.execute(map::checkIn);
+        }
+
+        @Override
+        public boolean mayFound(Charter charter, int group) {
+            return map.mayFound(charter, group);
+        }
+    }
+
+    private final class FromMap implements MapSync.Listener {
+        @Override
+        public void charterChanged() {
+            shards.tell(Shard::charterChanged);
+        }
+
+        @Override
+        public void discard(int group) {
+            Shard owner = shards.of(group);
+            owner.loop.execute(() -> owner.replicas.discard(group));
+        }
+
+        @Override
+        public void pingPeers(int round) {
+            shards.tell(shard -> shard.peers.channels().ping(round));
+        }
+
+        @Override
+        public @Nullable MapLeader mapLeader() {
+            return shards.first().replicas.mapLeader();
+        }
+
+        @Override
+        public PeerMessage.Leader leaderOfMap() {
+            return shards.first().replicas.leaderOf(Charter.KEEPERS);
+        }
+    }
+
+    private final class LocalLeaders implements Leaders {
+        private final Tuning tuning;
+        private final KernelOpener opener;
+        private final Consumer<Throwable> bugs;
+        private final LostHistories lostHistories = new LostHistories(firstLoop, machine.storage());
+
+        LocalLeaders(Tuning tuning, KernelOpener opener, Consumer<Throwable> bugs) {
+            this.tuning = tuning;
+            this.opener = opener;
+            this.bugs = bugs;
+        }
+
+        @Override
+        public LostHistories lostHistories() {
+            return lostHistories;
+        }
+
+        @Override
+        public boolean knowsTime() {
+            return time.isGoodFor(self.charter().layout().replicas());
+        }
+
+        @Override
+        public KernelDriver startKernel(
+                int id, Leadership leadership, Loop loop, KernelDriver.Outlet outlet, Recorder recorder) {
+            Kernel kernel = opener.open(id, leadership.rows(), tuning.kernel());
+            return new KernelDriver(id, kernel, leadership, loop, time, outlet, recorder);
+        }
+
+        @Override
+        public MapLeader startMap(Leadership leadership) {
+            return new MapLeader(leadership, firstLoop, self, tuning.checkInMillis(), tuning.deadAfterMillis(), map);
+        }
+
+        @Override
+        public void started(PeerMessage.Leader leader) {
+            shards.tell(shard -> shard.peers.announce(leader));
+        }
+
+        @Override
+        public void settled(Seat seat, long charterVersion) {
+            firstLoop.execute(() -> map.settled(seat, charterVersion));
+        }
+
+        @Override
+        public void threw(Throwable bug) {
+            bugs.accept(bug);
+        }
     }
 }

@@ -39,7 +39,7 @@ public final class NodeMain {
             Runtime.getRuntime().addShutdownHook(new Thread(process::close, "vatline-stop"));
             trial.require();
             var over = new CompletableFuture<Optional<String>>();
-            process.node().self.requireRegion(config.region(), why -> over.complete(Optional.of(why)));
+            process.node().requireRegion(config.region(), why -> over.complete(Optional.of(why)));
             process.node().whenRemoved(() -> over.complete(Optional.empty()));
             over.join().ifPresent(why -> {
                 throw new IllegalStateException(why);

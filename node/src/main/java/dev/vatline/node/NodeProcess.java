@@ -5,6 +5,7 @@ import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;

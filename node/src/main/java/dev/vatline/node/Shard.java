@@ -2,181 +2,196 @@ package dev.vatline.node;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.Backlog;
-import dev.vatline.kernel.Output;
+import dev.vatline.log.Replica;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.client.LoopClients;
+import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
-import dev.vatline.node.peer.Channels;
-import dev.vatline.node.peer.Copies;
-import dev.vatline.node.peer.Crowding;
-import dev.vatline.node.peer.Funnels;
+import dev.vatline.node.peer.ControlPath;
 import dev.vatline.node.peer.Lane;
+import dev.vatline.node.peer.LogTransport;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.LinkPacket;
-import dev.vatline.node.peer.Routes;
+import dev.vatline.node.peer.PeerRouter;
 import dev.vatline.node.peer.Sender;
+import dev.vatline.node.replica.Leaders;
+import dev.vatline.node.replica.ReplicaHost;
+import dev.vatline.node.replica.Replicas;
+import dev.vatline.node.telemetry.Complaints;
 import dev.vatline.node.telemetry.Meters;
+import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.node.telemetry.Tracer;
+import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
-import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.platform.wire.FromNode;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.IntPredicate;
 
-/** One loop's share of a node. It takes each message from another node to the replica, kernel or route that it is for. */
-final class Shard implements Channels.Events {
-    private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
+/** One loop's share of a node: its peers, replicas and clients. It takes each message to the replica that it is for. */
+final class Shard implements PeerRouter.Listener {
     private static final long TICK_NANOS = 1_000_000_000;
-    private static final int COMPLAINTS_PER_TICK = 2;
     private static final int REPORTED_BACKLOGS = 5;
 
     /** How much other loops may queue for this one. Past it their packets are dropped, and sent again later. */
     private static final long MAX_HANDED_BYTES = 64 << 20;
 
-    final Loop loop;
-    final Channels channels;
-    final Routes routes;
-    final Hosts hosts;
-    final Meters meters;
-    final Tracer tracer;
-    final Set<ClientPort> clients = new LinkedHashSet<>();
+    /** What concerns the whole node, or another of its loops. */
+    interface Outlet {
+        Shard ownerOf(int group);
 
-    private final Node node;
+        /** On the first loop. */
+        void received(Sender sender, PeerMessage.ForNode message);
+
+        /** On the first loop: its connection to a node has closed. */
+        void lost(int node);
+
+        /** What was sent to the map's leader may have been lost. */
+        void mapRouteChanged();
+
+        boolean mayFound(Charter charter, int group);
+    }
+
+    final Loop loop;
+    final PeerRouter peers;
+    final Replicas replicas;
+    final LoopClients clients;
+    final Complaints complaints;
+    final Tracer tracer;
+
+    private final boolean isFirst;
     private final Self self;
-    private final Crowding crowding;
-    private final Funnels funnels;
-    private final Copies copies;
+    private final Outlet outlet;
+    private final Meters meters;
     private final AtomicLong handedBytes = new AtomicLong();
-    private int complaints;
     private boolean isStopped;
 
-    Shard(Node node, int number, SplittableRandom seeds) {
-        this.node = node;
-        self = node.self;
-        loop = node.machine.loops().get(number);
-        channels = new Channels(loop, number, self, node.machine.dialer(), seeds.split(), this);
-        crowding = new Crowding(loop, self, channels, node.tuning.crowd());
-        funnels = new Funnels(loop, self, channels, crowding);
-        routes = new Routes(loop, self, channels, funnels, seeds.split(), this::routeChanged);
-        copies = new Copies(loop, self, channels, funnels, node.tuning.secondCopies());
-        hosts = new Hosts(node, this, seeds);
+    Shard(
+            int number,
+            Self self,
+            Machine machine,
+            PeerRouter.Options options,
+            ControlPath control,
+            Leaders leaders,
+            SplittableRandom seeds,
+            Outlet outlet) {
+        this.self = self;
+        this.outlet = outlet;
+        isFirst = number == 0;
+        loop = machine.loops().get(number);
+        complaints = new Complaints(loop);
         meters = new Meters(loop);
-        tracer = new Tracer(loop, Long.reverse(node.machine.seed()) + number);
+        tracer = new Tracer(loop, Long.reverse(machine.seed()) + number);
+        peers = new PeerRouter(loop, number, self, machine.dialer(), options, seeds.split(), this);
+        IntPredicate hasGroup = group -> Charter.loopOf(group, machine.loops().size()) == number;
+        control.watch(peers.channels(), hasGroup);
+        replicas = new Replicas(loop, self, hasGroup, outlet::mayFound, (group, reopen) -> {
+            LogTransport transport = new LogTransport(group, peers.channels(), control);
+            Replica.Identity identity =
+                    new Replica.Identity(group, self.id(), self.charter().firstMembers(group), seeds.nextLong());
+            return new ReplicaHost(
+                    group,
+                    loop,
+                    self,
+                    host -> Replica.open(identity, loop, machine.storage(), transport, host, machine.logTuning()),
+                    transport,
+                    peers,
+                    leaders,
+                    () -> new Recorder(identity.self(), group, loop, meters, tracer),
+                    reopen);
+        });
+        clients = new LoopClients(loop, replicas, complaints);
     }
 
     void start() {
-        hosts.followCharter();
+        replicas.followCharter();
         tick();
     }
 
     void charterChanged() {
-        hosts.followCharter();
-        channels.charterChanged();
-
-        List.copyOf(clients).forEach(ClientPort::charterChanged);
-    }
-
-    /** Sends a kernel's packet, whose batch has committed, toward the leader of the kernel that it is for. */
-    void send(int from, long term, long stamp, Output.ForKernel output) {
-        int to = output.peer();
-        if (to < 0 || to >= self.map().kernels().size()) {
-            // A kernel can hear of a new one before its node does. The link sends again.
-            return;
-        }
-        int leader = routes.leaderOf(to);
-        long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
-        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, output.packet());
-        if (routes.send(to, packet, output.awaited())) {
-            copies.offer(leader, packet);
-        }
+        replicas.followCharter();
+        peers.channels().charterChanged();
+        clients.charterChanged();
     }
 
     @Override
     public void received(Sender sender, PeerMessage message) {
-        switch (message) {
-            case PeerMessage.ForGroup forGroup -> node.shardOf(forGroup.group()).hand(this, sender, message);
-            case PeerMessage.ForNode _ -> node.shards.getFirst().hand(this, sender, message);
-            case PeerMessage.Leader leader -> routes.told(sender.node(), leader);
-            case PeerMessage.Lossy _ -> copies.lossSeen();
-            case PeerMessage.Relayed relayed -> funnels.received(sender, relayed, this::received);
-            case PeerMessage.Funnel offer -> routes.offered(sender.node(), offer);
-            case PeerMessage.Enlist request -> crowding.asked(sender, request);
-            case PeerMessage.Enlisted _ -> crowding.agreed(sender.node());
-            case PeerMessage.OfLine _ -> {}
+        Shard owner = outlet.ownerOf(message instanceof PeerMessage.ForGroup named ? named.group() : Charter.KEEPERS);
+        if (equals(owner)) {
+            take(sender, message);
+        } else {
+            owner.hand(sender, message);
         }
     }
 
     @Override
     public void lost(int peer, Lane lane) {
-        switch (lane) {
-            case REPLICATION -> hosts.all().forEach(host -> host.connectionLost(peer));
-            case LINKS -> {
-                routes.lost(peer);
-                if (equals(node.shards.getFirst())) {
-                    node.desk.lost(peer);
-                }
+        if (lane == Lane.REPLICATION) {
+            replicas.all().forEach(host -> host.connectionLost(peer));
+        } else if (lane == Lane.LINKS && isFirst) {
+            outlet.lost(peer);
+        }
+    }
+
+    @Override
+    public void routeChanged(int group) {
+        if (group == Charter.KEEPERS) {
+            outlet.mapRouteChanged();
+            return;
+        }
+        for (KernelDriver driver : replicas.drivers()) {
+            if (driver.id() != group) {
+                driver.routeChanged(group);
             }
-            case CONTROL, COPIES -> {}
         }
     }
 
-    /** Saves this node's peers the wait for an old leader that has gone silent. */
-    void announce(PeerMessage.Leader leader) {
-        routes.told(leader.node(), leader);
-        channels.broadcast(leader);
-    }
-
-    /** Logs what another party did wrong, but not so often that it could fill the disk. */
-    void complain(String complaint) {
-        if (++complaints <= COMPLAINTS_PER_TICK) {
-            LOG.warn("{}", complaint);
-        }
-    }
-
-    List<KernelDriver> drivers() {
-        return hosts.all().stream().map(Host::driver).filter(Objects::nonNull).toList();
-    }
-
-    NodeReport report() {
+    NodeReport report(ClusterTime time, Usage usage) {
         List<Backlog> backlogs = new ArrayList<>();
-        drivers().forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
+        List<KernelDriver> drivers = replicas.drivers();
+        drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
         return new NodeReport(
                 self.id(),
                 self.charter().version(),
-                (int) clients.stream().filter(ClientPort::isAttached).count(),
-                channels.connections(),
-                channels.packetsSent(),
-                hosts.all().stream().map(Host::report).toList(),
+                clients.attached(),
+                peers.channels().connections(),
+                peers.channels().packetsSent(),
+                replicas.all().stream().map(ReplicaHost::report).toList(),
                 backlogs,
-                meters.read(tracer, channels.bytesSent(), node.machine.usage().get()),
-                ClockReport.of(node.time, loop, drivers()));
-    }
-
-    void handOver(Runnable then) {
-        hosts.handOver(then);
+                meters.read(tracer, peers.channels().bytesSent(), usage),
+                ClockReport.of(time, loop, replicas.drivers()));
     }
 
     void stop(Runnable then) {
         isStopped = true;
-        hosts.close(then);
-        List.copyOf(clients).forEach(client -> client.refuse(FromNode.Cause.UNAVAILABLE, "the node is stopping"));
-        channels.stop();
+        replicas.close(then);
+        clients.stop();
+        peers.channels().stop();
     }
 
-    private void hand(Shard from, Sender sender, PeerMessage message) {
-        if (equals(from)) {
-            take(sender, message);
+    /** Takes a message on this loop. */
+    void take(Sender sender, PeerMessage message) {
+        if (isStopped) {
             return;
         }
+        try {
+            if (message instanceof PeerMessage.ForGroup forGroup) {
+                takeForGroup(sender, forGroup);
+            } else if (message instanceof PeerMessage.ForNode forNode) {
+                outlet.received(sender, forNode);
+            }
+        } catch (MalformedException e) {
+            complaints.log(self.nameOf(sender.node()) + " sent something malformed: " + e.getMessage());
+            sender.reject(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** From another loop. */
+    private void hand(Sender sender, PeerMessage message) {
         long bytes = 64L
                 + switch (message) {
                     case LinkPacket link -> link.packet().length;
@@ -192,102 +207,20 @@ final class Shard implements Channels.Events {
         }
     }
 
-    /** On this loop. */
-    void take(Sender sender, PeerMessage message) {
-        if (isStopped) {
-            return;
-        }
-        try {
-            if (message instanceof PeerMessage.ForGroup forGroup) {
-                takeForGroup(sender, forGroup);
-            } else if (message instanceof PeerMessage.ForNode forNode) {
-                node.steward.received(sender, forNode);
-            }
-        } catch (MalformedException e) {
-            complain(self.nameOf(sender.node()) + " sent something malformed: " + e.getMessage());
-            sender.reject(String.valueOf(e.getMessage()));
-        }
-    }
-
     private void takeForGroup(Sender sender, PeerMessage.ForGroup message) {
-        Host host = hosts.get(message.group());
-        KernelDriver driver = host == null ? null : host.driver();
-        switch (message) {
-            case PeerMessage.Replication replication -> {
-                if (host != null) {
-                    host.receive(sender.node(), replication.packet());
-                }
-            }
-            case PeerMessage.Excuse _ -> {
-                if (host != null) {
-                    host.excuse(sender.node());
-                }
-            }
-            case PeerMessage.Resigned resigned -> {
-                if (host != null) {
-                    host.leaderResigned(sender.node(), resigned.term());
-                }
-            }
-            case LinkPacket link when host != null && driver != null -> deliver(sender, link, host, driver);
-            case LinkPacket _, PeerMessage.WhoLeads _ -> {
-                if (driver != null) {
-                    crowding.offer(sender, message.group());
-                }
-                sender.reply(hosts.leaderOf(message.group()));
-            }
-        }
-    }
-
-    private void deliver(Sender sender, LinkPacket link, Host host, KernelDriver driver) {
-        if (link.from() == link.group()) {
-            throw new MalformedException("a packet from a kernel to itself");
-        }
-        if (!link.isCopy()) {
-            funnels.heard(sender, link);
-        }
-        if (link.from() < self.map().kernels().size() && driver.hasRoom() && copies.take(sender, link)) {
-            routes.heard(link.from(), sender.node(), link.term());
-            host.capture.meet(link.stamp(), driver);
-            driver.receive(link.from(), link.packet());
-        }
-    }
-
-    private void routeChanged(int group) {
-        if (group == Charter.KEEPERS) {
-            // Any loop can hear who leads the keepers, but the steward belongs to the first.
-            node.shards.getFirst().loop.execute(node.steward::checkIn);
-            return;
-        }
-        for (KernelDriver driver : drivers()) {
-            if (driver.id() != group) {
-                driver.routeChanged(group);
-            }
+        ReplicaHost host = replicas.get(message.group());
+        boolean isTaken = host != null && host.take(sender, message);
+        if (!isTaken && (message instanceof LinkPacket || message instanceof PeerMessage.WhoLeads)) {
+            peers.answer(sender, replicas.leaderOf(message.group()));
         }
     }
 
     private void tick() {
-        if (isStopped) {
-            return;
-        }
-        loop.schedule(TICK_NANOS, this::tick);
-        complaints = 0;
-        crowding.tick();
-        hosts.all().forEach(Host::tick);
-        List.copyOf(clients).forEach(ClientPort::tick);
-        warm();
-    }
-
-    /** A connection's first packet waits two round trips for its handshakes. A small cluster can pay that up front. */
-    private void warm() {
-        List<ClusterMap.Member> nodes = self.map().nodes().stream()
-                .filter(member -> member.standing() != ClusterMap.Standing.REMOVED)
-                .limit(node.tuning.warmNodes() + 1L)
-                .toList();
-        if (nodes.size() <= node.tuning.warmNodes()) {
-            for (ClusterMap.Member member : nodes) {
-                channels.warm(member.id(), Lane.LINKS);
-                copies.warm(member.id());
-            }
+        if (!isStopped) {
+            loop.schedule(TICK_NANOS, this::tick);
+            peers.tick();
+            replicas.all().forEach(ReplicaHost::tick);
+            clients.tick();
         }
     }
 }

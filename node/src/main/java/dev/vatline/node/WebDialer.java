@@ -28,7 +28,7 @@ final class WebDialer implements Dialer {
 
     @Override
     public Connection dial(Address address, Loop loop, Connection.Listener listener) {
-        ClusterMap.Member self = node.self.map().named(config.name());
+        ClusterMap.Member self = node.charter().map().named(config.name());
         return self != null && self.address().equals(address)
                 ? Pipe.dial(node, firstLoop, loop, listener)
                 : network().dial(address, loop, listener);

@@ -1,10 +1,10 @@
 package dev.vatline.simulator;
 
 import dev.vatline.kernel.turn.Programs;
-import dev.vatline.node.KernelOpener;
 import dev.vatline.node.Machine;
 import dev.vatline.node.Node;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
 import dev.vatline.runtime.Topology;

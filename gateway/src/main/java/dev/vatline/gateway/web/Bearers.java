@@ -1,8 +1,8 @@
 package dev.vatline.gateway.web;
 
 import dev.vatline.node.Node;
-import dev.vatline.node.TokenCheck;
 import dev.vatline.node.access.Token;
+import dev.vatline.node.map.TokenCheck;
 import dev.vatline.platform.wire.FromNode.Cause;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;

@@ -16,7 +16,7 @@ public final class Reading {
     private static final int MOST_PAGES = 128;
     private static final int MOST_BYTES = 1 << 20;
 
-    /** Well within the patience of a {@link Desk}. */
+    /** Well within the patience of a {@link AdminRouter}. */
     private static final long MOST_MILLIS = 400;
 
     private final KernelDriver driver;

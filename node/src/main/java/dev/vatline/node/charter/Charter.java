@@ -63,6 +63,11 @@ public record Charter(
         return firstMembers.get(group == KEEPERS ? 0 : group + 1);
     }
 
+    /** Every node puts a group on the same loop's number, so that its log's packets need no hand-off. */
+    public static int loopOf(int group, int loops) {
+        return group == KEEPERS ? 0 : group % loops;
+    }
+
     /** A group as operators read it. */
     public static String show(int group) {
         return group == KEEPERS ? "the map" : "kernel " + group;

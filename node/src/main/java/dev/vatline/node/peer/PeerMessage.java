@@ -21,6 +21,9 @@ public sealed interface PeerMessage {
     /** For the node as a whole. */
     sealed interface ForNode extends PeerMessage {}
 
+    /** About the charter. */
+    sealed interface OfMap extends ForNode {}
+
     /**
      * Opens a connection. Its tag and version keep their form in every version.
      *
@@ -36,7 +39,7 @@ public sealed interface PeerMessage {
     record Ping() implements OfLine {}
 
     /** Answers {@link Hello} and {@link Ping}, and announces a new charter. */
-    record Here(long charterVersion) implements ForNode {}
+    record Here(long charterVersion) implements OfMap {}
 
     /**
      * One packet of a link.
@@ -86,18 +89,18 @@ public sealed interface PeerMessage {
     record Relayed(int from, int to, boolean isInward, Lane lane, byte[] message) implements PeerMessage {}
 
     /** Tells the leading keeper that the sender is alive. */
-    record CheckIn() implements ForNode {}
+    record CheckIn() implements OfMap {}
 
     /** The leading keeper's answer to {@link CheckIn}, and so proof that no newer charter is known. */
-    record Counted(long charterVersion, long term) implements ForNode {}
+    record Counted(long charterVersion, long term) implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */
-    record Fetch(long charterVersion) implements ForNode {}
+    record Fetch(long charterVersion) implements OfMap {}
 
-    record CharterCopy(byte[] charter) implements ForNode {}
+    record CharterCopy(byte[] charter) implements OfMap {}
 
     /** Tells the leading keeper that a group's members are now the replicas of this seat, from this charter. */
-    record Settled(Seat seat, long charterVersion) implements ForNode {}
+    record Settled(Seat seat, long charterVersion) implements OfMap {}
 
     /** For comparing clocks. */
     sealed interface OfClocks extends ForNode {}

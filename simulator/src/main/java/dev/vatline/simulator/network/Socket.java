@@ -84,7 +84,11 @@ final class Socket implements Accepted {
     public void close() {
         if (!closed) {
             write();
-            tellOther("closed by the peer");
+            if (outgoing.isStalledOpening()) {
+                outgoing.loseAll();
+            } else {
+                tellOther("closed by the peer");
+            }
             unread.clear();
             unreadBytes = 0;
             end("closed");

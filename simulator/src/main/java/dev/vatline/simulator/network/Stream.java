@@ -53,6 +53,13 @@ final class Stream {
         return stalledSinceNanos == FLOWING ? 0 : inFlightBytes;
     }
 
+    /** Whether the connection has not been made, because its route is cut. Closing it then leaves no trace. */
+    boolean isStalledOpening() {
+        return !inFlight.isEmpty()
+                && inFlight.getFirst().segment() instanceof Segment.Open
+                && passage() == Passage.BLOCKED;
+    }
+
     /** Whether TCP is waiting to send something again. */
     boolean isHeldUp() {
         return stalledSinceNanos != FLOWING || retryNanos > 0;

@@ -8,10 +8,10 @@ import dev.vatline.log.store.View;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
-import dev.vatline.node.charter.Keeper;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.map.MapLeader;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.fuzz.HeapRows;
@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Two nodes trade kernels, so a move that has ended may be asked for again in just the same words. */
-class KeeperTest implements Keeper.Outlet {
+class KeeperTest implements MapLeader.Outlet {
     private static final Seat MOVING = new Seat(0, "east", List.of(1), List.of(0));
     private static final Seat OTHER = new Seat(1, "east", List.of(0), List.of());
 
@@ -58,7 +58,7 @@ class KeeperTest implements Keeper.Outlet {
 
     private final Timeline timeline = new Timeline();
     private final Self self = new Self("a", movingAt(2));
-    private final Keeper keeper = new Keeper(
+    private final MapLeader keeper = new MapLeader(
             new Unopposed(new HeapRows(List.of())),
             new SimulatedProcess(timeline, 0).newLoop(),
             self,

@@ -77,7 +77,7 @@ class IntakeTest {
     @Test
     void aNodeThatIsAlwaysReadyForThemRunsOutOfRoom() throws ReflectiveOperationException {
         Ablation greedy = new Ablation(
-                "dev.vatline.node.ClientPort",
+                "dev.vatline.node.client.ClientPort",
                 "isReadyFor",
                 code -> code.iconst_1().ireturn());
         assertThat(greedy.copyOf(Run.class).apply(1)).isTrue();

@@ -173,7 +173,14 @@ final class SavedCluster implements AutoCloseable {
                 founder.name(),
                 founding,
                 Tuning.DEFAULT,
-                new Machine(List.of(loop), host, folder.storage(), LogTuning.TINY, random.nextLong(), () -> Usage.NONE),
+                new Machine(
+                        List.of(loop),
+                        process.newLoop(),
+                        host,
+                        folder.storage(),
+                        LogTuning.TINY,
+                        random.nextLong(),
+                        () -> Usage.NONE),
                 topology -> {
                     var runtime = new VatRuntime(topology, Desk.class.getClassLoader(), load -> {
                         if (loadsPrograms) {

@@ -22,7 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes an operator's request, asks the nodes that can answer it, and puts their answers together. */
-public final class Desk {
+public final class AdminRouter {
     private static final long PATIENCE_NANOS = 2_000_000_000L;
     private static final int MAX_REQUESTS = 64;
     private static final int SOUNDINGS = 3;
@@ -55,7 +55,7 @@ public final class Desk {
     private int rounds;
 
     /** Questions are numbered from {@code seed}, so that an answer to an earlier process is not taken for one. */
-    public Desk(Loop loop, Self self, Channels channels, long seed) {
+    public AdminRouter(Loop loop, Self self, Channels channels, long seed) {
         this.loop = loop;
         this.self = self;
         this.channels = channels;

@@ -1,7 +1,9 @@
-package dev.vatline.node;
+package dev.vatline.node.map;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Self;
+import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.FromNode.Cause;
 
 /** Finds the token that a secret belongs to, on the first loop. */
@@ -21,24 +23,32 @@ public final class TokenCheck {
         void refused(Cause cause, String reason);
     }
 
-    private TokenCheck() {}
+    private final Loop loop;
+    private final Self self;
+    private final MapSync map;
 
-    static void start(Node node, String secret, Asker asker) {
-        look(node, Tokens.digest(secret), asker, LOOKS);
+    public TokenCheck(Loop loop, Self self, MapSync map) {
+        this.loop = loop;
+        this.self = self;
+        this.map = map;
     }
 
-    private static void look(Node node, String digest, Asker asker, int looksLeft) {
-        Token token = node.self.token(digest);
+    public void start(String secret, Asker asker) {
+        look(Tokens.digest(secret), asker, LOOKS);
+    }
+
+    private void look(String digest, Asker asker, int looksLeft) {
+        Token token = self.token(digest);
         if (token != null) {
             asker.recognized(token);
         } else if (looksLeft > 0) {
-            node.steward.refresh();
-            node.shards.getFirst().loop.schedule(LOOK_NANOS, () -> {
+            map.refresh();
+            loop.schedule(LOOK_NANOS, () -> {
                 if (asker.keepsWaiting()) {
-                    look(node, digest, asker, looksLeft - 1);
+                    look(digest, asker, looksLeft - 1);
                 }
             });
-        } else if (node.steward.isConfirmed()) {
+        } else if (map.isConfirmed()) {
             asker.refused(Cause.TOKEN, "the token is not known, or has been revoked");
         } else {
             asker.refused(

@@ -1,6 +1,6 @@
-package dev.vatline.node;
+package dev.vatline.node.replica;
 
-import dev.vatline.kernel.Kernel;
+import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.flow.PeerPolicy;
@@ -13,11 +13,15 @@ import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.Capture;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Keeper;
+import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
-import dev.vatline.node.peer.Lane;
+import dev.vatline.node.map.MapLeader;
+import dev.vatline.node.peer.LogTransport;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.PeerRouter;
+import dev.vatline.node.peer.Sender;
 import dev.vatline.node.telemetry.Recorder;
+import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.FromNode;
@@ -27,62 +31,90 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One replica on this node, and while it leads, the kernel or the keeper that runs on it. */
-final class Host implements Replica.Listener, KernelDriver.Outlet {
-    private static final Logger LOG = LoggerFactory.getLogger(Host.class);
+/** One replica on this node, and while it leads, the kernel or the map's leader that runs on it. */
+public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
 
     /** Longer than a leader that has been replaced takes to find that out. */
     private static final long REOPEN_AFTER_NANOS = 2_000_000_000L;
 
     private static final String AWAITS_TIME = "it waits for another node's clock to agree with this one's";
 
-    final int group;
-    final Capture capture;
+    /** A client that wants this replica's kernel. */
+    public interface Visitor {
+        void serve(KernelDriver driver);
 
-    private final Node node;
-    private final Shard shard;
+        /** Sends it to a node, or to {@link ClusterMap#NOBODY} in particular. */
+        void redirect(int leader);
+
+        void refuse(FromNode.Cause cause, String reason);
+    }
+
+    final int group;
+
+    private final Loop loop;
+    private final Self node;
     private final int self;
+    private final LogTransport transport;
+    private final PeerRouter peers;
+    private final Leaders leaders;
+    private final Supplier<Recorder> recorders;
+    private final Consumer<ReplicaHost> reopen;
+    private final Capture capture;
     private final Replica replica;
-    private final Set<ClientPort> waitingClients = new LinkedHashSet<>();
+    private final Set<Visitor> waitingClients = new LinkedHashSet<>();
 
     /** When each member was first excused, if nothing has come from it since. */
     private final Map<Integer, Long> excusedMillis = new HashMap<>();
 
     private @Nullable Leadership leadership;
     private @Nullable KernelDriver driver;
-    private @Nullable Keeper keeper;
+    private @Nullable MapLeader mapLeader;
     private int term;
     private long resignedTerm = -1;
     private String problem = "";
     private boolean isClosed;
 
-    Host(Node node, Shard shard, int group, long seed) {
-        this.node = node;
-        this.shard = shard;
+    public ReplicaHost(
+            int group,
+            Loop loop,
+            Self node,
+            Function<Replica.Listener, Replica> open,
+            LogTransport transport,
+            PeerRouter peers,
+            Leaders leaders,
+            Supplier<Recorder> recorders,
+            Consumer<ReplicaHost> reopen) {
         this.group = group;
-        capture = new Capture(shard.loop);
-        self = node.self.id();
-        replica = Replica.open(
-                new Replica.Identity(group, self, node.self.charter().firstMembers(group), seed),
-                shard.loop,
-                node.machine.storage(),
-                new Transport(),
-                this,
-                node.machine.logTuning());
+        this.loop = loop;
+        this.node = node;
+        this.transport = transport;
+        this.peers = peers;
+        this.leaders = leaders;
+        this.recorders = recorders;
+        this.reopen = reopen;
+        capture = new Capture(loop);
+        self = node.id();
+        replica = open.apply(this);
     }
 
-    @Nullable
-    KernelDriver driver() {
+    public Capture capture() {
+        return capture;
+    }
+
+    public @Nullable KernelDriver driver() {
         return driver;
     }
 
-    @Nullable
-    Keeper keeper() {
-        return keeper;
+    public @Nullable MapLeader mapLeader() {
+        return mapLeader;
     }
 
     /** It names itself only once it can take packets, so that whoever is told to send them again may do so at once. */
@@ -101,30 +133,52 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         replica.setMayFound(mayFound);
     }
 
-    void receive(int member, byte[] packet) {
-        excusedMillis.remove(member);
-        replica.receive(member, packet);
+    /** Returns false for a question, and for a link's packet while no kernel runs here. Those are owed the leader's name. */
+    public boolean take(Sender sender, PeerMessage.ForGroup message) {
+        switch (message) {
+            case PeerMessage.Replication replication -> {
+                excusedMillis.remove(sender.node());
+                replica.receive(sender.node(), replication.packet());
+            }
+            case PeerMessage.Excuse _ -> excuse(sender.node());
+            case PeerMessage.Resigned resigned -> leaderResigned(sender.node(), resigned.term());
+            case PeerMessage.LinkPacket link when driver != null -> deliver(sender, link, driver);
+            case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
+                return false;
+            }
+        }
+        return true;
     }
 
-    void excuse(int member) {
-        long nowMillis = shard.loop.steadyMillis();
+    private void deliver(Sender sender, PeerMessage.LinkPacket link, KernelDriver running) {
+        if (link.from() == link.group()) {
+            throw new MalformedException("a packet from a kernel to itself");
+        }
+        if (peers.admit(sender, link, running.hasRoom())) {
+            capture.meet(link.stamp(), running);
+            running.receive(link.from(), link.packet());
+        }
+    }
+
+    private void excuse(int member) {
+        long nowMillis = loop.steadyMillis();
         if (nowMillis - excusedMillis.computeIfAbsent(member, _ -> nowMillis) < PeerPolicy.EXCUSED_MILLIS) {
             replica.excuse(member);
         }
     }
 
-    void connectionLost(int member) {
+    public void connectionLost(int member) {
         replica.connectionLost(member);
     }
 
-    void leaderResigned(int leader, long ofTerm) {
+    private void leaderResigned(int leader, long ofTerm) {
         if (replica.leader() == leader && replica.term() == ofTerm) {
             resignedTerm = ofTerm;
             replica.connectionLost(leader);
         }
     }
 
-    boolean overrideGate() {
+    public boolean overrideGate() {
         boolean wasWaiting = replica.overrideGate();
         if (wasWaiting) {
             LOG.warn("An operator let {} go on without the replicas that do not answer", Charter.show(group));
@@ -133,7 +187,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     }
 
     /** Joins a client to the kernel or sends it to the leader, now or as soon as an election has ended. */
-    void attach(ClientPort client) {
+    public void attach(Visitor client) {
         int leader = leader().node();
         if (driver != null) {
             client.serve(driver);
@@ -146,21 +200,20 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         }
     }
 
-    void forget(ClientPort client) {
+    void forget(Visitor client) {
         waitingClients.remove(client);
     }
 
     /** Tells the keepers when a move is complete, for as long as the map still shows it under way. */
-    void tick() {
+    public void tick() {
         capture.tick();
-        Charter charter = node.self.charter();
+        Charter charter = node.charter();
         Seat seat = charter.seat(group);
         if (seat == null || seat.leaving().isEmpty() || leadership == null) {
             return;
         }
         if (Set.copyOf(replica.status().voters()).equals(Set.copyOf(seat.replicas()))) {
-            Runnable report =
-                    () -> node.shards.getFirst().loop.execute(() -> node.steward.settled(seat, charter.version()));
+            Runnable report = () -> leaders.settled(seat, charter.version());
             if (driver == null) {
                 report.run();
             } else {
@@ -171,7 +224,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         }
     }
 
-    ReplicaReport report() {
+    public ReplicaReport report() {
         ReplicaStatus status = replica.status();
         return new ReplicaReport(
                 group,
@@ -192,7 +245,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
                 driver == null ? null : driver.kernel().census());
     }
 
-    void timeBecameKnown() {
+    public void timeBecameKnown() {
         if (leadership != null && problem.equals(AWAITS_TIME)) {
             lead(leadership);
         }
@@ -221,30 +274,20 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         }
         leadership = granted;
         term = replica.term();
-        problem = node.steward.lostHistory(group);
+        problem = leaders.lostHistories().reason(group);
         try {
-            if (group < node.self.charter().restoredKernels() && Restored.isBlank(granted.rows())) {
+            if (group < node.charter().restoredKernels() && Restored.isBlank(granted.rows())) {
                 problem =
                         "its cluster is founded from a backup, and its replicas are empty. Stop their nodes, delete their data folders, and run `vatline restore` on each";
             }
             if (!problem.isEmpty()) {
                 LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
             } else if (group == Charter.KEEPERS) {
-                Tuning tuning = node.tuning;
-                keeper = new Keeper(
-                        granted, shard.loop, node.self, tuning.checkInMillis(), tuning.deadAfterMillis(), node.steward);
-            } else if (!node.time.isGoodFor(node.self.charter().layout().replicas())) {
+                mapLeader = leaders.startMap(granted);
+            } else if (!leaders.knowsTime()) {
                 problem = AWAITS_TIME;
             } else {
-                Kernel kernel = node.opener.open(group, granted.rows(), node.tuning.kernel());
-                driver = new KernelDriver(
-                        group,
-                        kernel,
-                        granted,
-                        shard.loop,
-                        node.time,
-                        this,
-                        new Recorder(self, group, shard.loop, shard.meters, shard.tracer));
+                driver = leaders.startKernel(group, granted, loop, this, recorders.get());
             }
         } catch (RuntimeException | AssertionError e) {
             failed(e);
@@ -252,8 +295,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         if (isServing()) {
             LOG.info("Leading {} in term {}", Charter.show(group), term);
             warnIfAhead();
-            PeerMessage.Leader news = leader();
-            node.shards.forEach(each -> each.loop.execute(() -> each.announce(news)));
+            leaders.started(leader());
         }
         placeWaitingClients();
     }
@@ -275,14 +317,14 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
     @Override
     public void leaderChanged(int leader, int newTerm) {
         if (leader != self && leader != Replica.NOBODY) {
-            node.steward.forgetLostHistory(group);
+            leaders.lostHistories().forget(group);
         }
         placeWaitingClients();
     }
 
     @Override
     public void send(Output.ForKernel packet) {
-        shard.send(group, term, capture.stamp(), packet);
+        peers.send(group, term, capture.stamp(), packet);
     }
 
     @Override
@@ -293,7 +335,7 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
             problem = "its only replica has lost history, so its disk is old or empty (" + problem
                     + "). Stop the node and restore its latest data folder";
             LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
-            node.steward.recordLostHistory(group, problem);
+            leaders.lostHistories().record(group, problem);
             return;
         }
         if (cause instanceof LostHistoryException
@@ -302,12 +344,12 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
             LOG.warn("Stopped {}: {}", Charter.show(group), problem);
         } else {
             LOG.error("Stopped {}, and will start it again from its last commit", Charter.show(group), cause);
-            node.bugs.accept(cause);
+            leaders.threw(cause);
         }
         Leadership spoiled = leadership;
-        shard.loop.schedule(REOPEN_AFTER_NANOS, () -> {
+        loop.schedule(REOPEN_AFTER_NANOS, () -> {
             if (spoiled != null && spoiled.equals(leadership)) {
-                replica.handOver(() -> shard.hosts.reopen(this));
+                replica.handOver(() -> reopen.accept(this));
             }
         });
     }
@@ -319,33 +361,17 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         }
     }
 
-    private final class Transport implements Replica.Transport {
-        @Override
-        public void send(int member, byte[] packet) {
-            shard.channels.send(member, Lane.REPLICATION, new PeerMessage.Replication(group, packet), true);
-        }
-
-        @Override
-        public void sendUrgent(int member, byte[] packet) {
-            if (shard.channels.isBackedUp(member, Lane.REPLICATION)) {
-                node.control.send(member, new PeerMessage.Replication(group, packet));
-            } else {
-                send(member, packet);
-            }
-        }
-    }
-
     private void tellResigned() {
-        Seat seat = node.self.charter().seat(group);
+        Seat seat = node.charter().seat(group);
         for (int holder : seat == null ? List.<Integer>of() : seat.holders()) {
             if (holder != self) {
-                shard.channels.send(holder, Lane.REPLICATION, new PeerMessage.Resigned(group, term), false);
+                transport.tellResigned(holder, term);
             }
         }
     }
 
     private boolean isServing() {
-        return driver != null || keeper != null;
+        return driver != null || mapLeader != null;
     }
 
     private void stopServing() {
@@ -355,14 +381,14 @@ final class Host implements Replica.Listener, KernelDriver.Outlet {
         if (stopped != null) {
             stopped.stop();
         }
-        if (keeper != null) {
-            keeper.stop();
-            keeper = null;
+        if (mapLeader != null) {
+            mapLeader.stop();
+            mapLeader = null;
         }
     }
 
     private void placeWaitingClients() {
-        List<ClientPort> waiting = List.copyOf(waitingClients);
+        List<Visitor> waiting = List.copyOf(waitingClients);
         waitingClients.clear();
         waiting.forEach(this::attach);
     }

@@ -1,4 +1,4 @@
-package dev.vatline.node.charter;
+package dev.vatline.node.map;
 
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -10,7 +10,7 @@ import java.util.Map;
  * Which nodes the leading keeper hears from. A node's absence counts only while most of its region is present: when a
  * region is cut off, or the keeper is, nobody has died, and nobody looks dead in the moments after it heals.
  */
-final class Roll {
+final class CheckIns {
     private static final int MISSED_CHECK_INS = 3;
 
     private final long startedMillis;
@@ -20,7 +20,7 @@ final class Roll {
     private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
     private long nowMillis;
 
-    Roll(long nowMillis, long checkInMillis, long deadAfterMillis) {
+    CheckIns(long nowMillis, long checkInMillis, long deadAfterMillis) {
         this.nowMillis = nowMillis;
         this.startedMillis = nowMillis;
         this.silentAfterMillis = MISSED_CHECK_INS * checkInMillis;

@@ -1,4 +1,4 @@
-package dev.vatline.node;
+package dev.vatline.node.replica;
 
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;

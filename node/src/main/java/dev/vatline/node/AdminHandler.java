@@ -5,11 +5,15 @@ import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRouter;
+import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.Reading;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Keeper;
+import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.map.MapLeader;
+import dev.vatline.node.replica.ReplicaHost;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.platform.wire.ClusterMap;
@@ -19,25 +23,40 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Does this node's part of an operator's request. It is called on the first loop, and may reply on any. */
-final class Clerk {
+final class AdminHandler {
     private static final int SAMPLED_REQUESTS = 10;
     private static final AdminReply NOT_HERE = new AdminReply.Unavailable("this node does not lead");
     private static final AdminReply NOT_A_MEMBER = new AdminReply.Unavailable("this node is not in its own map");
 
-    private final Node node;
+    private final Self self;
+    private final Shards shards;
+    private final AdminRouter router;
+    private final Consumer<Consumer<NodeReport>> reports;
 
-    Clerk(Node node) {
-        this.node = node;
+    AdminHandler(Self self, Shards shards, AdminRouter router, Consumer<Consumer<NodeReport>> reports) {
+        this.self = self;
+        this.shards = shards;
+        this.router = router;
+        this.reports = reports;
+    }
+
+    /** Takes a request from a client. A step of a backup is for this node itself, and any other is passed on. */
+    void takeFromClient(AdminRequest request, Consumer<AdminReply> reply) {
+        if (request instanceof AdminRequest.Copy copy) {
+            copy(copy, answer -> shards.first().loop.execute(() -> reply.accept(answer)));
+        } else {
+            router.handle(request, reply);
+        }
     }
 
     void answer(AdminRequest request, Consumer<AdminReply> reply) {
         switch (request) {
             case AdminRequest.Status _ ->
-                node.report(report -> reply.accept(
+                reports.accept(report -> reply.accept(
                         report.node() == ClusterMap.NOBODY ? NOT_A_MEMBER : new AdminReply.Report(report)));
             case AdminRequest.Decide decide -> decide(decide, reply);
             case AdminRequest.Examine(int kernel, Query query) ->
-                withDriver(kernel, reply, driver -> Reading.start(driver, node.shardOf(kernel).loop, query, reply));
+                withDriver(kernel, reply, driver -> Reading.start(driver, shards.of(kernel).loop, query, reply));
             case AdminRequest.Break(int kernel, Breakage order) ->
                 change(kernel, k -> k.breakPromise(order), "it has settled or moved on since it was looked at", reply);
             case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
@@ -49,17 +68,17 @@ final class Clerk {
             case AdminRequest.ReadTrace read ->
                 spans(request, tracer -> tracer.spansOf(read.trace(), AdminReply.Spans.MAX_OF_TRACE), reply);
             case AdminRequest.Sample _ -> {
-                node.shards.forEach(shard -> shard.loop.execute(() -> shard.tracer.sampleNext(SAMPLED_REQUESTS)));
+                shards.tell(shard -> shard.tracer.sampleNext(SAMPLED_REQUESTS));
                 reply.accept(new AdminReply.Done());
             }
-            case AdminRequest.Sound sound -> node.desk.sound(sound.to(), reply);
+            case AdminRequest.Sound sound -> router.sound(sound.to(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
             case AdminRequest.Amend _, AdminRequest.ListTokens _ -> reply.accept(NOT_HERE);
         }
     }
 
     private void spans(AdminRequest request, Function<Tracer, List<Span>> find, Consumer<AdminReply> reply) {
-        node.<AdminReply>onEachShard(
+        shards.<AdminReply>ask(
                 (shard, done) -> done.accept(new AdminReply.Spans(find.apply(shard.tracer))),
                 parts -> reply.accept(AdminReply.Spans.merge(request, parts)));
     }
@@ -90,9 +109,9 @@ final class Clerk {
     }
 
     private void withDriver(int kernel, Consumer<AdminReply> reply, Consumer<KernelDriver> action) {
-        Shard shard = node.shardOf(kernel);
+        Shard shard = shards.of(kernel);
         shard.loop.execute(() -> {
-            Host host = shard.hosts.get(kernel);
+            ReplicaHost host = shard.replicas.get(kernel);
             KernelDriver driver = host == null ? null : host.driver();
             if (driver != null) {
                 action.accept(driver);
@@ -103,9 +122,9 @@ final class Clerk {
     }
 
     private void overrideGate(int group, Consumer<AdminReply> reply) {
-        Shard shard = node.shardOf(group);
+        Shard shard = shards.of(group);
         shard.loop.execute(() -> {
-            Host host = shard.hosts.get(group);
+            ReplicaHost host = shard.replicas.get(group);
             reply.accept(
                     host != null && host.overrideGate()
                             ? new AdminReply.Done()
@@ -115,20 +134,20 @@ final class Clerk {
     }
 
     private void copy(AdminRequest.Copy request, Consumer<AdminReply> reply) {
-        Shard shard = node.shardOf(request.kernel());
+        Shard shard = shards.of(request.kernel());
         shard.loop.execute(() -> {
-            Host host = shard.hosts.get(request.kernel());
+            ReplicaHost host = shard.replicas.get(request.kernel());
             KernelDriver driver = host == null ? null : host.driver();
             if (host == null || driver == null) {
                 reply.accept(new AdminReply.Refused("its leader has changed"));
             } else {
-                host.capture.take(request, driver, reply);
+                host.capture().take(request, driver, reply);
             }
         });
     }
 
     private void readCharter(Consumer<AdminReply> reply) {
-        Keeper keeper = node.steward.keeper();
+        MapLeader keeper = shards.first().replicas.mapLeader();
         if (keeper == null) {
             reply.accept(NOT_HERE);
         } else {
@@ -138,8 +157,8 @@ final class Clerk {
 
     /** A node that has missed a revocation could otherwise let the revoked token make itself another. */
     private void amend(long askersVersion, Amendment amendment, Consumer<AdminReply> reply) {
-        Keeper keeper = node.steward.keeper();
-        if (keeper == null || askersVersion < node.self.charter().version() || !keeper.canJudge(amendment)) {
+        MapLeader keeper = shards.first().replicas.mapLeader();
+        if (keeper == null || askersVersion < self.charter().version() || !keeper.canJudge(amendment)) {
             reply.accept(NOT_HERE);
         } else {
             keeper.amend(

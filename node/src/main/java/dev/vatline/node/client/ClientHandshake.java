@@ -1,8 +1,11 @@
-package dev.vatline.node;
+package dev.vatline.node.client;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.map.TokenCheck;
+import dev.vatline.node.telemetry.Complaints;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.wire.ClusterMap;
@@ -11,18 +14,22 @@ import dev.vatline.platform.wire.FromNode.Cause;
 import dev.vatline.platform.wire.ToNode;
 
 /** Reads a client's hello and checks its token, on the first loop. Only then does the client get a {@link ClientPort}. */
-final class Doorman implements Connection.Listener, TokenCheck.Asker {
-    private final Node node;
-    private final Shard shard;
+final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
+    private final Self self;
+    private final TokenCheck tokens;
+    private final Complaints complaints;
+    private final ClientAcceptor acceptor;
     private final Accepted connection;
     private long mapVersion;
     private boolean isGreeted;
     private boolean isOver;
 
-    Doorman(Node node, Accepted connection) {
-        this.node = node;
+    ClientHandshake(Accepted connection, Self self, TokenCheck tokens, Complaints complaints, ClientAcceptor acceptor) {
         this.connection = connection;
-        shard = node.shards.getFirst();
+        this.self = self;
+        this.tokens = tokens;
+        this.complaints = complaints;
+        this.acceptor = acceptor;
     }
 
     @Override
@@ -53,14 +60,14 @@ final class Doorman implements Connection.Listener, TokenCheck.Asker {
                     Cause.VERSION,
                     "the client speaks version %d, and the node version %d".formatted(hello.version(), ToNode.VERSION));
         } else if (!hello.cluster().isEmpty()
-                && !hello.cluster().equals(node.self.map().cluster())) {
+                && !hello.cluster().equals(self.map().cluster())) {
             refused(Cause.OTHER_CLUSTER, "this node is not of the cluster " + Labels.printable(hello.cluster()));
-        } else if (node.self.id() == ClusterMap.NOBODY) {
-            connection.send(new FromNode.Outsider(node.self.name(), node.self.configuredRegion()).encode());
+        } else if (self.id() == ClusterMap.NOBODY) {
+            connection.send(new FromNode.Outsider(self.name(), self.configuredRegion()).encode());
             refused(Cause.UNAVAILABLE, "this node is not in the cluster's map");
         } else {
             mapVersion = hello.mapVersion();
-            TokenCheck.start(node, hello.token(), this);
+            tokens.start(hello.token(), this);
         }
     }
 
@@ -74,23 +81,17 @@ final class Doorman implements Connection.Listener, TokenCheck.Asker {
 
     @Override
     public void recognized(Token token) {
-        if (isOver) {
-            return;
+        if (!isOver) {
+            acceptor.admit(connection, token, mapVersion, this);
+            isOver = true;
         }
-        if (node.clients.get() >= node.tuning.maxClients()) {
-            refused(Cause.UNAVAILABLE, "this node has its limit of " + node.tuning.maxClients() + " clients");
-            return;
-        }
-        isOver = true;
-        connection.moveTo(shard.loop, ClientPort.welcome(node, connection, token, mapVersion));
-        connection.admit();
     }
 
     @Override
     public void refused(Cause cause, String reason) {
         if (!isOver) {
             isOver = true;
-            shard.complain("Refused a client: " + reason);
+            complaints.log("Refused a client: " + reason);
             connection.send(new FromNode.Refused(cause, reason).encode());
             connection.close();
         }

@@ -1,6 +1,8 @@
-package dev.vatline.node.charter;
+package dev.vatline.node.map;
 
 import dev.vatline.node.access.Token;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Layout;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -8,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The next version of a charter, while it is being edited. */
-final class Draft {
+final class CharterDraft {
     final Layout layout;
     final List<Member> nodes;
 
@@ -20,7 +22,7 @@ final class Draft {
     private final Charter base;
     private final List<List<Integer>> firstMembers;
 
-    Draft(Charter base) {
+    CharterDraft(Charter base) {
         this.base = base;
         layout = base.layout();
         nodes = new ArrayList<>(base.map().nodes());

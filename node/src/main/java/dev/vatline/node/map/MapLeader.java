@@ -1,6 +1,9 @@
-package dev.vatline.node.charter;
+package dev.vatline.node.map;
 
 import dev.vatline.log.Leadership;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -11,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The leader of the keepers' group, and so the only author of new charters. None is published before it commits. */
-public final class Keeper {
+public final class MapLeader {
     private static final byte[] ROW = {0};
     private static final long PLAN_NANOS = 500_000_000;
 
@@ -29,19 +32,19 @@ public final class Keeper {
     private final Loop loop;
     private final Self self;
     private final Outlet outlet;
-    private final Roll roll;
+    private final CheckIns roll;
     private final List<Seat> settled = new ArrayList<>();
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
 
-    public Keeper(
+    public MapLeader(
             Leadership leadership, Loop loop, Self self, long checkInMillis, long deadAfterMillis, Outlet outlet) {
         this.leadership = leadership;
         this.loop = loop;
         this.self = self;
         this.outlet = outlet;
-        roll = new Roll(loop.steadyMillis(), checkInMillis, deadAfterMillis);
+        roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis);
         byte[] saved = leadership.rows().get(ROW);
         Charter committed = saved == null ? self.charter() : Charter.decode(saved);
         latest = committed;
@@ -100,7 +103,7 @@ public final class Keeper {
         if (leadership.isBacklogged() || !roll.isComplete(latest.map())) {
             return;
         }
-        Draft draft = new Draft(latest);
+        CharterDraft draft = new CharterDraft(latest);
         for (Seat seat : settled) {
             if (seat.equals(latest.seat(seat.kernel()))) {
                 draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));

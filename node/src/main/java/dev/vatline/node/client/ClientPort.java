@@ -1,11 +1,13 @@
-package dev.vatline.node;
+package dev.vatline.node.client;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.replica.ReplicaHost;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Loop;
@@ -15,14 +17,13 @@ import dev.vatline.platform.wire.FromNode.Cause;
 import dev.vatline.platform.wire.ToNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connection of a client whose token was accepted. It starts on the first loop, and moves to that of the kernel which
  * it attaches to. Whatever the client does wrong closes this connection, and touches nothing else.
  */
-final class ClientPort implements Connection.Listener, KernelDriver.Client {
+final class ClientPort implements Connection.Listener, KernelDriver.Client, ReplicaHost.Visitor {
     private static final long REASSURE_NANOS = 200_000_000;
 
     /** Long enough for a replica that has handed over to hear from its successor, and so to name it. */
@@ -50,10 +51,11 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
 
     private record Closed() implements Stage {}
 
-    private final Node node;
+    private final ClientAcceptor acceptor;
+    private final Self self;
     private final Accepted connection;
     private final Token token;
-    private Shard shard;
+    private LoopClients home;
     private Stage stage = new Welcomed();
 
     /** The last map that the client is known to have. */
@@ -64,21 +66,21 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     private long earlyBytes;
     private int idleTicks;
 
-    private ClientPort(Node node, Accepted connection, Token token) {
-        this.node = node;
+    ClientPort(ClientAcceptor acceptor, Self self, LoopClients home, Accepted connection, Token token) {
+        this.acceptor = acceptor;
+        this.self = self;
+        this.home = home;
         this.connection = connection;
         this.token = token;
-        shard = node.shards.getFirst();
-        told = node.self.map();
-        reassuredNanos = shard.loop.steadyNanos();
+        told = self.map();
+        reassuredNanos = home.loop.steadyNanos();
     }
 
-    static ClientPort welcome(Node node, Accepted connection, Token token, long mapVersion) {
-        ClientPort port = new ClientPort(node, connection, token);
-        node.clients.incrementAndGet();
-        port.shard.clients.add(port);
-        port.send(new FromNode.Welcome(node.self.id(), port.told.version() > mapVersion ? port.told : null));
-        return port;
+    /** Answers the hello of a client that has this version of the map. */
+    ClientPort welcome(long mapVersion) {
+        home.ports.add(this);
+        send(new FromNode.Welcome(self.id(), told.version() > mapVersion ? told : null));
+        return this;
     }
 
     static String outOfTurn(ToNode message) {
@@ -104,7 +106,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     /** A client whose packet waits cannot have its pings read, and must not take this node for dead. */
     @Override
     public boolean isReadyFor(int packetBytes) {
-        int mostBytes = node.tuning.kernel().caps().packetBytes();
+        int mostBytes = acceptor.mostPacketBytes();
         if (packetBytes > mostBytes) {
             refuse(
                     Cause.MALFORMED,
@@ -113,8 +115,8 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
             return false;
         }
         idleTicks = 0;
-        if (shard.loop.steadyNanos() - reassuredNanos > REASSURE_NANOS) {
-            reassuredNanos = shard.loop.steadyNanos();
+        if (home.loop.steadyNanos() - reassuredNanos > REASSURE_NANOS) {
+            reassuredNanos = home.loop.steadyNanos();
             pong();
         }
         return stage instanceof Attached attached ? attached.driver.hasRoomForBulk() : stage instanceof Welcomed;
@@ -148,15 +150,16 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     @Override
     public void detached() {
         if (stage instanceof Attached(KernelDriver driver, long _)) {
-            shard.loop.schedule(
+            home.loop.schedule(
                     SUCCESSOR_NANOS,
-                    () -> redirect(shard.hosts.leaderOf(driver.id()).node()));
+                    () -> redirect(home.replicas.leaderOf(driver.id()).node()));
         } else {
             redirect(ClusterMap.NOBODY);
         }
     }
 
-    void serve(KernelDriver driver) {
+    @Override
+    public void serve(KernelDriver driver) {
         if (stage instanceof Waiting waiting) {
             long number = driver.connect(this, token.principal());
             // A kernel that failed just then has already detached this client.
@@ -167,26 +170,28 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
         }
     }
 
-    void redirect(int leader) {
+    @Override
+    public void redirect(int leader) {
         tellMap();
         end(new FromNode.Redirect(leader < told.nodes().size() ? leader : ClusterMap.NOBODY));
     }
 
-    void refuse(Cause cause, String reason) {
+    @Override
+    public void refuse(Cause cause, String reason) {
         if (cause != Cause.UNAVAILABLE && !(stage instanceof Closed)) {
-            shard.complain("Closed a connection of the token " + token.name() + ": " + reason);
+            home.complaints.log("Closed a connection of the token " + token.name() + ": " + reason);
         }
         end(new FromNode.Refused(cause, reason));
     }
 
     /** An attached client needs a new map only to find its kernel's other replicas. */
     void charterChanged() {
-        if (!token.equals(node.self.token(token.digest()))) {
+        if (!token.equals(self.token(token.digest()))) {
             refuse(Cause.TOKEN, "the token has been revoked");
-        } else if (node.self.id() == ClusterMap.NOBODY) {
+        } else if (self.id() == ClusterMap.NOBODY) {
             redirect(ClusterMap.NOBODY);
         } else if (stage instanceof Attached(KernelDriver driver, long _)
-                && !node.self.map().kernel(driver.id()).equals(told.kernel(driver.id()))) {
+                && !self.map().kernel(driver.id()).equals(told.kernel(driver.id()))) {
             tellMap();
         }
     }
@@ -217,17 +222,17 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
             return;
         }
         stage = new Waiting(kernel, new ArrayList<>());
-        shard.clients.remove(this);
-        Shard owner = node.shardOf(kernel);
-        shard = owner;
+        home.ports.remove(this);
+        LoopClients owner = acceptor.loopOf(kernel);
+        home = owner;
         // From here on only the new loop touches this object.
         owner.loop.execute(() -> {
             charterChanged();
-            Host host = owner.hosts.get(kernel);
+            ReplicaHost host = owner.replicas.get(kernel);
             if (host == null) {
                 redirect(ClusterMap.NOBODY);
             } else if (stage instanceof Waiting) {
-                owner.clients.add(this);
+                owner.ports.add(this);
                 host.attach(this);
                 owner.loop.schedule(ELECTION_NANOS, () -> {
                     if (stage instanceof Waiting) {
@@ -249,15 +254,9 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
 
     private void administer(ToNode.Administer request) {
         if (token.grant().administer()) {
-            AdminRequest decoded = AdminRequest.decode(request.request());
-            Consumer<AdminReply> respond =
-                    reply -> connection.send(answer(request, reply).encode());
-            if (decoded instanceof AdminRequest.Copy) {
-                Loop loop = shard.loop;
-                node.clerk.answer(decoded, reply -> loop.execute(() -> respond.accept(reply)));
-            } else {
-                node.desk.handle(decoded, respond);
-            }
+            acceptor.administer(
+                    AdminRequest.decode(request.request()),
+                    reply -> connection.send(answer(request, reply).encode()));
         } else {
             send(answer(request, new AdminReply.Refused("the token " + token.name() + " has no right to administer")));
         }
@@ -270,7 +269,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     /** A client that is held back cannot have its pings read, and must not take this node for dead. */
     private void reassure() {
         idleTicks = 0;
-        reassurance = shard.loop.schedule(REASSURE_NANOS, () -> {
+        reassurance = home.loop.schedule(REASSURE_NANOS, () -> {
             if (isAttached()) {
                 pong();
                 reassure();
@@ -285,7 +284,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
     }
 
     private void tellMap() {
-        ClusterMap map = node.self.map();
+        ClusterMap map = self.map();
         if (map.version() > told.version()) {
             told = map;
             send(new FromNode.MapChanged(map));
@@ -316,10 +315,10 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client {
                 return;
             }
             case Attached attached -> attached.driver.disconnect(attached.number);
-            case Waiting waiting -> shard.hosts.forget(waiting.kernel, this);
+            case Waiting waiting -> home.replicas.forget(waiting.kernel, this);
             case Welcomed _ -> {}
         }
-        node.clients.decrementAndGet();
-        shard.clients.remove(this);
+        acceptor.left();
+        home.ports.remove(this);
     }
 }

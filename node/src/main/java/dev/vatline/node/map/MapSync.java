@@ -1,23 +1,20 @@
-package dev.vatline.node;
+package dev.vatline.node.map;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.log.Storage;
-import dev.vatline.node.admin.AdminReply;
-import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Keeper;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.PeerRouter;
+import dev.vatline.node.peer.Routes;
 import dev.vatline.node.peer.Sender;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,27 +24,42 @@ import org.slf4j.LoggerFactory;
  * check in with it. A node that missed one hears of it at its next check-in, or from any peer's hello or request. One
  * that the keepers do not answer asks other nodes.
  */
-final class Steward implements Keeper.Outlet {
-    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+public final class MapSync implements MapLeader.Outlet {
+    private static final Logger LOG = LoggerFactory.getLogger(MapSync.class);
     private static final String CHARTER_FILE = "charter";
-    private static final String LOST_HISTORY_FILE = "lost-history-";
     private static final long REPEAT_AFTER_MILLIS = 250;
     private static final long CONFIRMED_FOR_MILLIS = 750;
 
     /** The first check-ins of a large cluster are spread out by this much for each node. */
     private static final long STAGGER_MILLIS = 5;
 
-    final Witnesses witnesses = new Witnesses();
+    /** The node's loops. */
+    public interface Listener {
+        /** The charter has changed, or what may be founded from it. */
+        void charterChanged();
 
-    private final Node node;
-    private final Shard shard;
+        /** A group has files here. If the charter places it elsewhere, they may be deleted. */
+        void discard(int group);
+
+        /** Has each loop ask a connected node for its version. Counting {@code round} up asks each of them. */
+        void pingPeers(int round);
+
+        /** Null unless this node leads the map. */
+        @Nullable
+        MapLeader mapLeader();
+
+        /** What this node's own replica of the map says, if it has one. */
+        PeerMessage.Leader leaderOfMap();
+    }
+
+    private final Witnesses witnesses = new Witnesses();
     private final Loop loop;
     private final Self self;
     private final Storage storage;
-
-    /** Why a group must not be served, by its number. Any loop may use it. */
-    private final Map<Integer, String> lostHistories = new ConcurrentHashMap<>();
-
+    private final Channels channels;
+    private final Routes routes;
+    private final long checkInMillis;
+    private final Listener listener;
     private long savedVersion;
     private int unansweredCheckIns;
     private long sweptVersion;
@@ -59,47 +71,48 @@ final class Steward implements Keeper.Outlet {
     private boolean isStopped;
     private Runnable whenRemoved = () -> {};
 
-    Steward(Node node, Shard shard) {
-        this.node = node;
-        this.shard = shard;
-        loop = shard.loop;
-        self = node.self;
-        storage = node.machine.storage();
+    public MapSync(Loop loop, Self self, Storage storage, PeerRouter peers, long checkInMillis, Listener listener) {
+        this.loop = loop;
+        this.self = self;
+        this.storage = storage;
+        this.checkInMillis = checkInMillis;
+        this.listener = listener;
+        channels = peers.channels();
+        routes = peers.routes();
         savedVersion = self.charter().version();
-        for (int group : storage.groups()) {
-            byte[] reason = storage.load(LOST_HISTORY_FILE + group);
-            if (reason != null) {
-                lostHistories.put(group, new String(reason, StandardCharsets.UTF_8));
-            }
-        }
+    }
+
+    /** Whether a charter is recent enough to name every node that could have a group's history. Any loop may ask. */
+    public boolean mayFound(Charter charter, int group) {
+        return witnesses.allowFounding(charter, group);
     }
 
     /** The saved charter, or the first one if none is saved or its file is damaged. */
-    static Charter load(Storage storage, Charter founding) {
+    public static Charter load(Storage storage, Charter founding) {
         byte[] saved = storage.load(CHARTER_FILE);
         return saved == null ? founding : Charter.decode(saved);
     }
 
-    void start() {
+    public void start() {
         if (self.id() == ClusterMap.NOBODY && !self.wasRemoved()) {
             LOG.info("{} is not in the cluster's map yet. It waits for `vatline nodes add`", self.name());
         }
         loop.schedule(Math.max(0, self.id()) * STAGGER_MILLIS * 1_000_000, this::tick);
     }
 
-    void stop() {
+    public void stop() {
         isStopped = true;
     }
 
-    void whenRemoved(Runnable task) {
+    public void whenRemoved(Runnable task) {
         whenRemoved = task;
         if (self.wasRemoved()) {
             task.run();
         }
     }
 
-    void received(Sender sender, PeerMessage.ForNode message) {
-        Keeper keeper = keeper();
+    public void received(Sender sender, PeerMessage.OfMap message) {
+        MapLeader keeper = listener.mapLeader();
         switch (message) {
             case PeerMessage.Here(long version) -> {
                 if (sender.node() != self.id()) {
@@ -122,36 +135,28 @@ final class Steward implements Keeper.Outlet {
             }
             case PeerMessage.Counted(long version, long term) -> {
                 unansweredCheckIns = 0;
-                shard.routes.heard(Charter.KEEPERS, sender.node(), term);
+                routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
                 if (version <= self.charter().version()) {
                     confirmedMillis = loop.steadyMillis();
                 }
                 if (witnesses.keeperHas(version)) {
-                    tellShards();
+                    listener.charterChanged();
                 }
                 sweepIfCurrent(version);
             }
-            case PeerMessage.Ask(long id, byte[] request) -> {
-                sender.reply(new PeerMessage.Here(self.charter().version()));
-                node.clerk.answer(
-                        AdminRequest.decode(request),
-                        reply -> sender.reply(new PeerMessage.Answer(id, reply.encode())));
-            }
-            case PeerMessage.OfClocks clocks -> node.clocks.received(sender, clocks);
-            case PeerMessage.Answer(long id, byte[] reply) -> node.desk.answered(id, AdminReply.decode(reply));
         }
     }
 
     /** Another node has given the version of its charter. */
-    void peerHas(long version) {
+    public void peerHas(long version) {
         if (witnesses.peerHas(version)) {
-            tellShards();
+            listener.charterChanged();
         }
     }
 
     /** Takes a peer's copy of the charter, if it is newer. */
-    void offered(byte[] bytes) {
+    public void offered(byte[] bytes) {
         Charter charter = Charter.decode(bytes);
         if (charter.fingerprint() != self.charter().fingerprint()) {
             throw new MalformedException("a charter of another cluster");
@@ -159,9 +164,9 @@ final class Steward implements Keeper.Outlet {
         adopt(charter);
     }
 
-    void checkIn() {
+    public void checkIn() {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            shard.routes.send(Charter.KEEPERS, new PeerMessage.CheckIn(), true);
+            routes.send(Charter.KEEPERS, new PeerMessage.CheckIn(), true);
         }
     }
 
@@ -178,51 +183,24 @@ final class Steward implements Keeper.Outlet {
         return confirmedMillis > loop.steadyMillis() - CONFIRMED_FOR_MILLIS;
     }
 
-    void settled(Seat seat, long version) {
-        shard.routes.send(Charter.KEEPERS, new PeerMessage.Settled(seat, version), true);
-    }
-
-    /** Why a group must not be served here, or empty. */
-    String lostHistory(int group) {
-        return lostHistories.getOrDefault(group, "");
-    }
-
-    /** The refusal is saved: after a restart the kernel might run on, past the point where a peer could tell. */
-    void recordLostHistory(int group, String reason) {
-        lostHistories.put(group, reason);
-        loop.execute(() -> loop.offload(
-                () -> storage.save(LOST_HISTORY_FILE + group, reason.getBytes(StandardCharsets.UTF_8)),
-                failure -> warnIfFailed("save a refusal", failure)));
-    }
-
-    /** The copy that was refused is being replaced by another node's. */
-    void forgetLostHistory(int group) {
-        if (!lostHistory(group).isEmpty()) {
-            recordLostHistory(group, "");
-        }
+    public void settled(Seat seat, long version) {
+        routes.send(Charter.KEEPERS, new PeerMessage.Settled(seat, version), true);
     }
 
     @Override
     public void publish(Charter committed) {
         adopt(committed);
-        shard.channels.broadcast(new PeerMessage.Here(committed.version()));
+        channels.broadcast(new PeerMessage.Here(committed.version()));
     }
 
     @Override
     public void summon(int peer) {
-        shard.channels.send(
-                peer, Lane.LINKS, new PeerMessage.Here(self.charter().version()), true);
-    }
-
-    @Nullable
-    Keeper keeper() {
-        Host host = shard.hosts.get(Charter.KEEPERS);
-        return host == null ? null : host.keeper();
+        channels.send(peer, Lane.LINKS, new PeerMessage.Here(self.charter().version()), true);
     }
 
     private void tick() {
         if (!isStopped) {
-            loop.schedule(node.tuning.checkInMillis() * 1_000_000, this::tick);
+            loop.schedule(checkInMillis * 1_000_000, this::tick);
             if (unansweredCheckIns > 0) {
                 askPeers(unansweredCheckIns - 1);
             }
@@ -241,13 +219,13 @@ final class Steward implements Keeper.Outlet {
         if (self.id() != ClusterMap.NOBODY && nodes > 1) {
             int distances = Integer.SIZE - Integer.numberOfLeadingZeros(nodes - 1);
             int peer = (self.id() + (1 << (round % distances))) % nodes;
-            shard.channels.send(peer, Lane.LINKS, new PeerMessage.Ping(), true);
-            node.shards.forEach(each -> each.loop.execute(() -> each.channels.ping(round)));
+            channels.send(peer, Lane.LINKS, new PeerMessage.Ping(), true);
+            listener.pingPeers(round);
         }
     }
 
-    private void count(Sender sender, @Nullable Keeper keeper) {
-        PeerMessage.Leader leader = shard.hosts.leaderOf(Charter.KEEPERS);
+    private void count(Sender sender, @Nullable MapLeader keeper) {
+        PeerMessage.Leader leader = listener.leaderOfMap();
         if (keeper == null) {
             sender.reply(leader);
             sender.reply(new PeerMessage.Here(self.charter().version()));
@@ -275,16 +253,12 @@ final class Steward implements Keeper.Outlet {
         self.adopt(charter);
         LOG.info("Now at version {} of the cluster's map", charter.version());
         save();
-        tellShards();
+        listener.charterChanged();
         if (self.wasRemoved()) {
             whenRemoved.run();
         } else if (!wasMember) {
             checkIn();
         }
-    }
-
-    private void tellShards() {
-        node.shards.forEach(each -> each.loop.execute(each::charterChanged));
     }
 
     private void save() {
@@ -317,10 +291,7 @@ final class Steward implements Keeper.Outlet {
         List<Integer> groups = new ArrayList<>();
         loop.offload(() -> groups.addAll(storage.groups()), failure -> {
             warnIfFailed("list the replicas", failure);
-            for (int group : groups) {
-                Shard owner = node.shardOf(group);
-                owner.loop.execute(() -> owner.hosts.discard(group));
-            }
+            groups.forEach(listener::discard);
         });
     }
 

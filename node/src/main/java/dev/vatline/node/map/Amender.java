@@ -1,7 +1,10 @@
-package dev.vatline.node.charter;
+package dev.vatline.node.map;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -22,16 +25,16 @@ final class Amender {
         }
     }
 
-    private final Draft draft;
-    private final Roll roll;
+    private final CharterDraft draft;
+    private final CheckIns roll;
 
-    private Amender(Draft draft, Roll roll) {
+    private Amender(CharterDraft draft, CheckIns roll) {
         this.draft = draft;
         this.roll = roll;
     }
 
-    static Charter amend(Charter charter, Amendment amendment, Roll roll) throws Objection {
-        Amender amender = new Amender(new Draft(charter), roll);
+    static Charter amend(Charter charter, Amendment amendment, CheckIns roll) throws Objection {
+        Amender amender = new Amender(new CharterDraft(charter), roll);
         switch (amendment) {
             case Amendment.Add add -> amender.add(add.name(), add.region(), add.address());
             case Amendment.Drain(String name) -> amender.drain(amender.existing(name));

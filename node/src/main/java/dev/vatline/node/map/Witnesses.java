@@ -1,4 +1,4 @@
-package dev.vatline.node;
+package dev.vatline.node.map;
 
 import dev.vatline.node.charter.Charter;
 

@@ -1,10 +1,15 @@
-package dev.vatline.node.charter;
+package dev.vatline.node.map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -25,7 +30,7 @@ class PlannerTest {
 
     private final Set<String> down = new HashSet<>();
     private Charter charter;
-    private Roll roll;
+    private CheckIns roll;
     private long nowMillis;
 
     @Test
@@ -197,7 +202,7 @@ class PlannerTest {
             }
         }
         charter = Founding.charter("test", layout, Tokens.digest("secret"), founders);
-        roll = new Roll(nowMillis, 1000, DEAD_AFTER_SECONDS * 1000L);
+        roll = new CheckIns(nowMillis, 1000, DEAD_AFTER_SECONDS * 1000L);
         run(1);
     }
 
@@ -208,7 +213,7 @@ class PlannerTest {
                     .filter(node -> node.standing() != Standing.REMOVED && !down.contains(node.name()))
                     .forEach(node -> roll.heard(node.id(), nowMillis));
             roll.advance(charter.map(), nowMillis);
-            Draft draft = new Draft(charter);
+            CharterDraft draft = new CharterDraft(charter);
             for (Seat seat : charter.seats()) {
                 if (seat.replicas().stream().allMatch(roll::isPresent)) {
                     draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));

@@ -1,6 +1,7 @@
-package dev.vatline.node.charter;
+package dev.vatline.node.map;
 
 import dev.vatline.base.Names;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -22,14 +23,14 @@ final class Planner {
     /** How many replicas one node copies at a time. */
     private static final int MAX_ARRIVING = 4;
 
-    private final Draft draft;
-    private final Roll roll;
+    private final CharterDraft draft;
+    private final CheckIns roll;
     private final Map<String, List<Integer>> usableByRegion = new LinkedHashMap<>();
     private final int[] replicasOn;
     private final int[] ledBy;
     private final int[] arrivingAt;
 
-    private Planner(Draft draft, Roll roll) {
+    private Planner(CharterDraft draft, CheckIns roll) {
         this.draft = draft;
         this.roll = roll;
         replicasOn = new int[draft.nodes.size()];
@@ -45,7 +46,7 @@ final class Planner {
         draft.seats.forEach(seat -> count(seat, 1));
     }
 
-    static void step(Draft draft, Roll roll) {
+    static void step(CharterDraft draft, CheckIns roll) {
         Planner planner = new Planner(draft, roll);
         planner.evacuate();
         planner.swapLeaders();
@@ -58,7 +59,7 @@ final class Planner {
     }
 
     /** Whether enough of a group is up for it to change its members. */
-    static boolean canChange(Seat seat, Roll roll) {
+    static boolean canChange(Seat seat, CheckIns roll) {
         long present = seat.holders().stream().filter(roll::isPresent).count();
         return 2 * present > seat.replicas().size();
     }

@@ -1,0 +1,2 @@
+/** Tokens, and what they allow. */
+package dev.vatline.node.access;

@@ -1,0 +1,2 @@
+/** Copying a running cluster, and founding another from the copy. */
+package dev.vatline.node.backup;

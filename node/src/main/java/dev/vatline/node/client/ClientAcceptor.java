@@ -1,0 +1,76 @@
+package dev.vatline.node.client;
+
+import dev.vatline.node.access.Token;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.map.TokenCheck;
+import dev.vatline.platform.Accepted;
+import dev.vatline.platform.Acceptor;
+import dev.vatline.platform.Connection;
+import dev.vatline.platform.wire.FromNode.Cause;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Takes a node's clients, up to its limit. Each starts on the first loop. */
+public final class ClientAcceptor implements Acceptor {
+    /** What a node's heap allows: so many clients at once, and packets of this size. */
+    public record Capacity(int clients, int packetBytes) {}
+
+    private final Self self;
+    private final List<LoopClients> loops;
+    private final Capacity capacity;
+    private final TokenCheck tokens;
+    private final BiConsumer<AdminRequest, Consumer<AdminReply>> operators;
+    private final AtomicInteger connected = new AtomicInteger();
+
+    /** Has {@code operators} take a request on the first loop, and reply there. */
+    public ClientAcceptor(
+            Self self,
+            List<LoopClients> loops,
+            Capacity capacity,
+            TokenCheck tokens,
+            BiConsumer<AdminRequest, Consumer<AdminReply>> operators) {
+        this.self = self;
+        this.loops = loops;
+        this.capacity = capacity;
+        this.tokens = tokens;
+        this.operators = operators;
+    }
+
+    @Override
+    public Connection.Listener accepted(Accepted connection) {
+        return new ClientHandshake(connection, self, tokens, loops.getFirst().complaints, this);
+    }
+
+    /** Gives a client whose token was recognized its port, or refuses it. */
+    void admit(Accepted connection, Token token, long mapVersion, TokenCheck.Asker handshake) {
+        if (connected.get() >= capacity.clients) {
+            handshake.refused(Cause.UNAVAILABLE, "this node has its limit of " + capacity.clients + " clients");
+            return;
+        }
+        connected.incrementAndGet();
+        LoopClients first = loops.getFirst();
+        connection.moveTo(first.loop, new ClientPort(this, self, first, connection, token).welcome(mapVersion));
+        connection.admit();
+    }
+
+    void left() {
+        connected.decrementAndGet();
+    }
+
+    int mostPacketBytes() {
+        return capacity.packetBytes;
+    }
+
+    LoopClients loopOf(int kernel) {
+        return loops.get(Charter.loopOf(kernel, loops.size()));
+    }
+
+    void administer(AdminRequest request, Consumer<AdminReply> reply) {
+        operators.accept(request, reply);
+    }
+}

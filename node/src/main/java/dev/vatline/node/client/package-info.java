@@ -1,0 +1,2 @@
+/** Clients' connections to a node, from their hello to the kernel that has their session. */
+package dev.vatline.node.client;

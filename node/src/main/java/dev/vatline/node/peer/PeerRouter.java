@@ -1,0 +1,144 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.kernel.Output;
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.peer.PeerMessage.LinkPacket;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Carries one loop's messages to and from other nodes. It handles what is about routes, and hands the rest on. */
+public final class PeerRouter implements Channels.Events {
+    /**
+     * How packets travel.
+     *
+     * @param warmNodes a cluster of at most this many nodes opens its connections before they are needed
+     */
+    public record Options(int warmNodes, boolean secondCopies, Crowding.Threshold crowd) {}
+
+    /** Is called on the router's loop. */
+    public interface Listener extends Channels.Events {
+        /** What was sent to a group may have been lost, and should go again. */
+        void routeChanged(int group);
+    }
+
+    private final Self self;
+    private final int warmNodes;
+    private final Listener listener;
+    private final Channels channels;
+    private final Crowding crowding;
+    private final Funnels funnels;
+    private final Routes routes;
+    private final Copies copies;
+
+    public PeerRouter(
+            Loop loop,
+            int loopNumber,
+            Self self,
+            Dialer dialer,
+            Options options,
+            SplittableRandom random,
+            Listener listener) {
+        this.self = self;
+        this.listener = listener;
+        warmNodes = options.warmNodes;
+        channels = new Channels(loop, loopNumber, self, dialer, random, this);
+        crowding = new Crowding(loop, self, channels, options.crowd);
+        funnels = new Funnels(loop, self, channels, crowding);
+        routes = new Routes(loop, self, channels, funnels, random, listener::routeChanged);
+        copies = new Copies(loop, self, channels, funnels, options.secondCopies);
+    }
+
+    public Channels channels() {
+        return channels;
+    }
+
+    public Routes routes() {
+        return routes;
+    }
+
+    /** Sends a kernel's packet, whose batch has committed, toward the leader of the kernel that it is for. */
+    public void send(int from, long term, long stamp, Output.ForKernel output) {
+        int to = output.peer();
+        if (to < 0 || to >= self.map().kernels().size()) {
+            // A kernel can hear of a new one before its node does. The link sends again.
+            return;
+        }
+        int leader = routes.leaderOf(to);
+        long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
+        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, output.packet());
+        if (routes.send(to, packet, output.awaited())) {
+            copies.offer(leader, packet);
+        }
+    }
+
+    /** Learns from a packet for a kernel that this loop runs, and returns whether that kernel should have it. */
+    public boolean admit(Sender sender, LinkPacket link, boolean hasRoom) {
+        if (!link.isCopy()) {
+            funnels.heard(sender, link);
+        }
+        boolean isAdmitted = link.from() < self.map().kernels().size() && hasRoom && copies.take(sender, link);
+        if (isAdmitted) {
+            routes.heard(link.from(), sender.node(), link.term());
+        }
+        return isAdmitted;
+    }
+
+    /** Says who leads a group that has its place on this loop, and if that is this node, by which funnel to reach it. */
+    public void answer(Sender asker, PeerMessage.Leader leader) {
+        if (leader.node() == self.id()) {
+            crowding.offer(asker, leader.group());
+        }
+        asker.reply(leader);
+    }
+
+    /** Tells every connected node of a new leader here. */
+    public void announce(PeerMessage.Leader leader) {
+        routes.told(leader.node(), leader);
+        channels.broadcast(leader);
+    }
+
+    /** Once a second. */
+    public void tick() {
+        crowding.tick();
+        warm();
+    }
+
+    @Override
+    public void received(Sender sender, PeerMessage message) {
+        switch (message) {
+            case PeerMessage.ForGroup _, PeerMessage.ForNode _ -> listener.received(sender, message);
+            case PeerMessage.Leader leader -> routes.told(sender.node(), leader);
+            case PeerMessage.Lossy _ -> copies.lossSeen();
+            case PeerMessage.Relayed relayed -> funnels.received(sender, relayed, this::received);
+            case PeerMessage.Funnel offer -> routes.offered(sender.node(), offer);
+            case PeerMessage.Enlist request -> crowding.asked(sender, request);
+            case PeerMessage.Enlisted _ -> crowding.agreed(sender.node());
+            case PeerMessage.OfLine _ -> {}
+        }
+    }
+
+    @Override
+    public void lost(int node, Lane lane) {
+        if (lane == Lane.LINKS) {
+            routes.lost(node);
+        }
+        listener.lost(node, lane);
+    }
+
+    /** A connection's first packet waits two round trips for its handshakes. A small cluster can pay that up front. */
+    private void warm() {
+        List<ClusterMap.Member> nodes = self.map().nodes().stream()
+                .filter(member -> member.standing() != ClusterMap.Standing.REMOVED)
+                .limit(warmNodes + 1L)
+                .toList();
+        if (nodes.size() <= warmNodes) {
+            for (ClusterMap.Member member : nodes) {
+                channels.warm(member.id(), Lane.LINKS);
+                copies.warm(member.id());
+            }
+        }
+    }
+}

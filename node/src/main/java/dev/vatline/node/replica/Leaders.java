@@ -1,0 +1,30 @@
+package dev.vatline.node.replica;
+
+import dev.vatline.log.Leadership;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.map.MapLeader;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.telemetry.Recorder;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+
+/** Starts what runs on a replica that leads, and hears what it has to tell its node. It is called on any loop. */
+public interface Leaders {
+    LostHistories lostHistories();
+
+    /** Whether the node knows the time well enough to run a kernel. */
+    boolean knowsTime();
+
+    KernelDriver startKernel(int id, Leadership leadership, Loop loop, KernelDriver.Outlet outlet, Recorder recorder);
+
+    MapLeader startMap(Leadership leadership);
+
+    /** A replica has begun to serve. */
+    void started(PeerMessage.Leader leader);
+
+    /** A group's members are now the replicas of this seat, from this version of the charter. */
+    void settled(Seat seat, long charterVersion);
+
+    /** A kernel threw what it never should. */
+    void threw(Throwable bug);
+}

@@ -1,0 +1,167 @@
+package dev.vatline.node.replica;
+
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Self;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.map.MapLeader;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one loop's replicas the same as those that the charter gives it. */
+public final class Replicas {
+    /** Opens a group's replica, which calls {@code reopen} when it must be closed and opened again. */
+    public interface Opener {
+        ReplicaHost open(int group, Consumer<ReplicaHost> reopen);
+    }
+
+    private final Loop loop;
+    private final Self self;
+    private final IntPredicate hasGroup;
+    private final BiPredicate<Charter, Integer> mayFound;
+    private final Opener opener;
+    private final Map<Integer, ReplicaHost> hosts = new TreeMap<>();
+
+    /** Groups whose files are still being closed, and so cannot be opened again yet. */
+    private final Set<Integer> closing = new HashSet<>();
+
+    private boolean isStopping;
+    private @Nullable Runnable whenClosed;
+
+    public Replicas(
+            Loop loop, Self self, IntPredicate hasGroup, BiPredicate<Charter, Integer> mayFound, Opener opener) {
+        this.loop = loop;
+        this.self = self;
+        this.hasGroup = hasGroup;
+        this.mayFound = mayFound;
+        this.opener = opener;
+    }
+
+    public @Nullable ReplicaHost get(int group) {
+        return hosts.get(group);
+    }
+
+    public List<ReplicaHost> all() {
+        return List.copyOf(hosts.values());
+    }
+
+    /** Null unless this loop leads the map. */
+    public @Nullable MapLeader mapLeader() {
+        ReplicaHost host = hosts.get(Charter.KEEPERS);
+        return host == null ? null : host.mapLeader();
+    }
+
+    /** The kernels that run here now. */
+    public List<KernelDriver> drivers() {
+        return hosts.values().stream()
+                .map(ReplicaHost::driver)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    public PeerMessage.Leader leaderOf(int group) {
+        ReplicaHost host = hosts.get(group);
+        return host == null ? new PeerMessage.Leader(group, ClusterMap.NOBODY, 0) : host.leader();
+    }
+
+    public void forget(int group, ReplicaHost.Visitor client) {
+        ReplicaHost host = hosts.get(group);
+        if (host != null) {
+            host.forget(client);
+        }
+    }
+
+    public void followCharter() {
+        if (isStopping) {
+            return;
+        }
+        for (ReplicaHost host : all()) {
+            if (!isOurs(self.charter().seat(host.group))) {
+                retire(host, ReplicaHost::close);
+            }
+        }
+        Charter charter = self.charter();
+        Set<Integer> removed = charter.map().nodes().stream()
+                .filter(member -> member.standing() == ClusterMap.Standing.REMOVED)
+                .map(ClusterMap.Member::id)
+                .collect(Collectors.toUnmodifiableSet());
+        for (Seat seat : charter.seats()) {
+            if (isOurs(seat) && !closing.contains(seat.kernel())) {
+                hosts.computeIfAbsent(seat.kernel(), group -> opener.open(group, this::reopen))
+                        .follow(charter.version(), seat, removed, mayFound.test(charter, seat.kernel()));
+            }
+        }
+    }
+
+    /** Closes a replica and opens it again, which is how uncommitted rows are dropped. */
+    private void reopen(ReplicaHost host) {
+        if (!isStopping && host.equals(hosts.get(host.group))) {
+            retire(host, ReplicaHost::close);
+        }
+    }
+
+    /** Deletes the files of a replica that has moved away. */
+    public void discard(int group) {
+        if (!isStopping
+                && self.id() != ClusterMap.NOBODY
+                && self.charter().seat(group) != null
+                && !isOurs(self.charter().seat(group))
+                && !hosts.containsKey(group)
+                && !closing.contains(group)) {
+            retire(opener.open(group, this::reopen), ReplicaHost::destroy);
+        }
+    }
+
+    public void handOver(Runnable then) {
+        isStopping = true;
+        int[] remaining = {hosts.size() + 1};
+        Runnable countDown = () -> {
+            if (--remaining[0] == 0) {
+                then.run();
+            }
+        };
+        all().forEach(host -> host.handOver(countDown));
+        countDown.run();
+    }
+
+    public void close(Runnable then) {
+        isStopping = true;
+        all().forEach(host -> retire(host, ReplicaHost::close));
+        if (closing.isEmpty()) {
+            then.run();
+        } else {
+            whenClosed = then;
+        }
+    }
+
+    private void retire(ReplicaHost host, BiConsumer<ReplicaHost, Runnable> how) {
+        hosts.remove(host.group);
+        closing.add(host.group);
+        how.accept(
+                host,
+                () -> loop.execute(() -> {
+                    closing.remove(host.group);
+                    followCharter();
+                    if (whenClosed != null && closing.isEmpty()) {
+                        whenClosed.run();
+                    }
+                }));
+    }
+
+    private boolean isOurs(@Nullable Seat seat) {
+        return seat != null && hasGroup.test(seat.kernel()) && seat.holders().contains(self.id());
+    }
+}

@@ -1,0 +1,2 @@
+/** Meters, traces and their export. */
+package dev.vatline.node.telemetry;

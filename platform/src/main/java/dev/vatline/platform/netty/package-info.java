@@ -1,0 +1,2 @@
+/** The real loops and connections. */
+package dev.vatline.platform.netty;

@@ -1,0 +1,2 @@
+/** Certificates, their authority and TLS. */
+package dev.vatline.platform.tls;
