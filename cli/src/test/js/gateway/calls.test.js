@@ -181,6 +181,7 @@ test("errors say what happened, and reach pipelined calls", async (t) => {
       play.echo(1).add(1),
       vats.lookup("nobody"),
       vats.nothing(),
+      play.echo([vats.promise(play.nothing())]),
     ].map(failure),
   );
   assert.deepEqual(
@@ -194,6 +195,7 @@ test("errors say what happened, and reach pipelined calls", async (t) => {
       "NotCallable NOT_RUN",
       "NoSuchVat THREW",
       "UnknownMethod NOT_RUN",
+      "UnknownMethod THREW",
     ],
   );
   assert.equal(outcomes[2].message, "not today");

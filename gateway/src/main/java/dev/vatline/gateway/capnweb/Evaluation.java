@@ -133,12 +133,12 @@ final class Evaluation {
     private @Nullable Object parts(@Nullable Object value, int depth) {
         if (value instanceof List<?> items) {
             List<@Nullable Object> known = new ArrayList<>(items.size());
-            items.forEach(item -> known.add(isSimple(item) ? item : whole(item, depth + 1)));
+            items.forEach(item -> known.add(inner(item, depth)));
             return known;
         }
         if (value instanceof Map<?, ?> fields) {
             Map<Object, @Nullable Object> known = LinkedHashMap.newLinkedHashMap(fields.size());
-            fields.forEach((name, field) -> known.put(name, isSimple(field) ? field : whole(field, depth + 1)));
+            fields.forEach((name, field) -> known.put(name, inner(field, depth)));
             return known;
         }
         Handle handle = References.handleOf(value);
@@ -146,6 +146,15 @@ final class Evaluation {
             references.add(handle);
         }
         return value;
+    }
+
+    /** The call that returned the whole did run, whatever became of a promise inside it. */
+    private @Nullable Object inner(@Nullable Object part, int depth) {
+        try {
+            return isSimple(part) ? part : whole(part, depth + 1);
+        } catch (Failure failure) {
+            throw Outcomes.toFailure(Outcomes.threw(failure, Problems.ORIGIN));
+        }
     }
 
     private static boolean isSimple(@Nullable Object value) {
