@@ -39,6 +39,7 @@ class ClassPathIT {
         private int mistakes;
 
         @Override
+        @SuppressWarnings("JdkObsolete") // A long chain is the slowest thing to collect.
         public Promise<Integer> make(Mistake mistake) throws InterruptedException {
             mistakes++;
             List<Object> kept = new LinkedList<>();
