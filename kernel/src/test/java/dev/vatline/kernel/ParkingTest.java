@@ -75,6 +75,26 @@ class ParkingTest {
     }
 
     @Test
+    void soDoesACallOnAResultThatNeverLeftTheVat() {
+        long far = script.vat("far", 1);
+        script.on("echo", play -> play.returns(play.argument(0)));
+        script.on("start", play -> {
+            long result = play.call(play.argument(0), value("echo", play.argument(1)));
+            long keeper = play.makeObject();
+            play.act(new Act.Save(keeper, value("", result)));
+            play.await(result, value("buggy"));
+            play.returns(keeper);
+        });
+        script.on("use", play -> play.tell(play.delivery.state().references()[0], "through"));
+        long keeper = script.client.ask(ann, "start", far, bob).references()[0];
+        script.settle();
+        script.client.tell(keeper, "use");
+        script.settle();
+        mend();
+        assertThat(script.seen).containsExactly("mended", "through");
+    }
+
+    @Test
     void aParkedCallKeepsItsReferencesAndItsAnswer() {
         Act.MakePromise gate = script.client.makePromise();
         script.on("echo", play -> {

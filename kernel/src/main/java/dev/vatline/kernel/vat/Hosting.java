@@ -33,7 +33,7 @@ public final class Hosting {
         Effects effects = new Effects(store, vats, heap, continuations, parkedTurns, protocol);
         Pacing pacing = new Pacing(store, vats, alarms, protocol);
         turns = new Turns(store, settings.caps(), programs, heap, continuations, effects, failures, pacing, protocol);
-        parking = new Parking(store, vats, continuations, turns, parkedTurns, protocol);
+        parking = new Parking(store, vats, continuations, pacing, turns, parkedTurns, protocol);
         Events events = new Events(store, protocol.clists);
         OpenCalls openCalls = new OpenCalls(store, vats, events, failures, protocol);
         SessionRows rows = new SessionRows(heap);

@@ -108,6 +108,10 @@ final class Pacing {
         pace.slowsContinuations |= isContinuation;
     }
 
+    boolean isPaced(long vat, long object) {
+        return paces.peek(vat, object) != null;
+    }
+
     /** Keeps a call if its object is being paced, and returns whether it did. */
     boolean holdsBack(long vat, Call call) {
         Pace pace = paces.edit(vat, call.target());

@@ -74,6 +74,7 @@ public final class Parking {
     private final Store store;
     private final Vats vats;
     private final Continuations continuations;
+    private final Pacing pacing;
     private final Turns turns;
     private final Protocol protocol;
     private final Table<Stall> stalls;
@@ -87,12 +88,14 @@ public final class Parking {
             Store store,
             Vats vats,
             Continuations continuations,
+            Pacing pacing,
             Turns turns,
             ParkedTurns parkedTurns,
             Protocol protocol) {
         this.store = store;
         this.vats = vats;
         this.continuations = continuations;
+        this.pacing = pacing;
         this.turns = turns;
         this.parkedTurns = parkedTurns;
         this.protocol = protocol;
@@ -163,7 +166,7 @@ public final class Parking {
      */
     boolean drain(Vat vat, long object) {
         Stall stall = stalls.edit(vat.id, object);
-        if (stall == null) {
+        if (stall == null || pacing.isPaced(vat.id, object)) {
             return false;
         }
         ParkedTurns.Row parked = parkedTurns.rows.peek(0, stall.parked);
@@ -188,6 +191,13 @@ public final class Parking {
             return false;
         }
         return true;
+    }
+
+    /** Has an object's stall looked at again, if it has one. This must follow the end of its pacing. */
+    void wake(Vat vat, long object) {
+        if (stalls.peek(vat.id, object) != null && !pacing.isPaced(vat.id, object) && !vat.isEnding) {
+            vats.post(vat.id, new Mail.Resume(object));
+        }
     }
 
     /** Removes one thing that waits in an ended vat, and returns false if there was none. */
@@ -306,11 +316,8 @@ public final class Parking {
 
     /** Calls that came through a promise have settled it, so its entry says whose stall they are in. */
     private void wakeTarget(Vat vat, @Nullable Entry promise) {
-        if (promise != null
-                && promise.outcome() instanceof Outcome.Reference(long target)
-                && stalls.peek(vat.id, target) != null
-                && !vat.isEnding) {
-            vats.post(vat.id, new Mail.Resume(target));
+        if (promise != null && promise.outcome() instanceof Outcome.Reference(long target)) {
+            wake(vat, target);
         }
     }
 

@@ -173,6 +173,7 @@ public final class Scheduler {
     private void catchUp(Vat vat, long object) {
         Pacing.Pace pace = pacing.review(vat.id, object);
         if (pace == null) {
+            parking.wake(vat, object);
             return;
         }
         if (pace.calls.isEmpty() || pace.continuations.head() < pace.continuationsFirst) {

@@ -88,6 +88,7 @@ final class Turns {
             return turn;
         }
         finish(vat, actor, call, turn);
+        pacing.charge(actor, false);
         return null;
     }
 
@@ -101,6 +102,7 @@ final class Turns {
             return turn;
         }
         finish(vat, actor, id, continuation, turn);
+        pacing.charge(actor, true);
         return null;
     }
 
@@ -130,7 +132,6 @@ final class Turns {
             protocol.sending.answer(vat.id, call, turn.outcome(), actor.trace());
         }
         pacing.credit(vat, actor);
-        pacing.charge(actor, false);
     }
 
     private void finish(Vat vat, Actor actor, long id, Continuation continuation, Turn turn) {
@@ -143,7 +144,6 @@ final class Turns {
             protocol.replies.watchIfUnwanted(protocol.exports.promiseOf(turn.resolver()));
         }
         boolean hasTailCall = effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
-        pacing.charge(actor, true);
         if (turn.outcome() instanceof Outcome.Failure failure && turn.resolver() != Names.NONE) {
             protocol.sending.resolve(vat.id, turn.resolver(), failure.asRan());
         } else if (turn.outcome() instanceof Outcome.Failure failure) {
