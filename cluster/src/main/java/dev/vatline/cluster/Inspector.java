@@ -1,16 +1,20 @@
 package dev.vatline.cluster;
 
 import dev.vatline.client.ClientOptions;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.diagnosis.Incidents;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
 import dev.vatline.platform.tls.Tls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
@@ -60,6 +64,12 @@ public final class Inspector implements AutoCloseable {
             }
             Tools.sleep(POLL_MILLIS);
         }
+    }
+
+    /** Forgets every failure that nobody observed, as an operator would who expects them. */
+    public void dismissFailures() {
+        Probe probe = new Probe(admin, CompletableFuture::join, (_, _) -> {});
+        new Incidents(probe, Space.FAILURES, null, null).decideAll(AdminRequest.Decide.Action.DISMISS, "");
     }
 
     @Override

@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Work that is let go all at once is slowed like any other, and not cut. */
 class PacedRetriesTest {
-    private final Script script = new Script(Settings.DEFAULT.with(new Caps(10_000, 100_000, Long.MAX_VALUE, 20_000, 1000)));
+    private final Script script =
+            new Script(Settings.DEFAULT.with(new Caps(10_000, 100_000, Long.MAX_VALUE, 20_000, 1000)));
     private boolean isMended;
 
     @ParameterizedTest
@@ -38,7 +39,8 @@ class PacedRetriesTest {
             kernel.failures().forEach(failure -> kernel.retry(failure.id()));
         });
         script.rig.clock.runFor(120_000);
-        assertThat(script.seen).isEqualTo(work.stream().map(text -> text.replace(" ", "")).toList());
+        assertThat(script.seen)
+                .isEqualTo(work.stream().map(text -> text.replace(" ", "")).toList());
         script.finish();
     }
 }

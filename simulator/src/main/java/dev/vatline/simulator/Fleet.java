@@ -147,6 +147,19 @@ final class Fleet {
                 drivers().stream().map(driver -> driver.kernel().census()).toList());
     }
 
+    /** A line for each parked turn, which is the usual reason why a test waits in vain. */
+    String parkedTurns() {
+        return drivers().stream()
+                .flatMap(driver -> driver.kernel().parkedTurns().stream())
+                .limit(MAX_TROUBLES)
+                .map(turn -> "\n  a turn is parked by %s: %s (from %s)"
+                        .formatted(
+                                turn.failure().type(),
+                                turn.failure().message(),
+                                turn.failure().origin()))
+                .collect(Collectors.joining());
+    }
+
     /** A line for each node that is down, and for each replica that takes no part. */
     String troubles() {
         return nodes.stream()

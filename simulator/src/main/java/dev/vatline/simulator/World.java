@@ -97,7 +97,8 @@ public final class World {
     /** Stops at the very event that makes the condition true. */
     public void runUntil(BooleanSupplier condition) {
         if (!runUntil(condition, PATIENCE)) {
-            throw failure("waited for ten simulated minutes in vain, with " + census() + fleet.troubles());
+            throw failure("waited for ten simulated minutes in vain, with " + census() + fleet.troubles()
+                    + fleet.parkedTurns());
         }
     }
 
@@ -245,15 +246,15 @@ public final class World {
         return fleet.census();
     }
 
-    /** {@linkplain #settle Settles}, and fails if a kernel has a promise's entry, a waiting message or a wrong count. */
+    /** {@linkplain #settle Settles}, and fails if a kernel has a promise's entry, a waiting or parked turn, or a wrong count. */
     public void assertTablesEmpty() {
         settle();
         Map<Integer, Rows> rows = new TreeMap<>();
         for (int id : kernelIds()) {
             rows.put(id, rows(id));
             Census census = kernel(id).census();
-            if (census.promiseEntries() != 0 || census.anomalies() != 0) {
-                throw failure("the tables of kernel " + id + " are not empty: " + census);
+            if (census.promiseEntries() != 0 || census.parkedTurns() != 0 || census.anomalies() != 0) {
+                throw failure("the tables of kernel " + id + " are not empty: " + census + fleet.parkedTurns());
             }
         }
         List<String> miscounts = Recount.check(rows);

@@ -13,6 +13,7 @@ import dev.vatline.bench.load.OpenLoop;
 import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.Inspector;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.kernel.Census;
@@ -161,6 +162,7 @@ public final class Soak {
                 .mapToLong(node -> Footprint.of(node).heapBytes())
                 .sum();
         cluster.awaitServing(STALL);
+        dismissFailures();
         var sample = new Sample(
                 total(Soak::entries),
                 heapBytes / spared.size(),
@@ -173,6 +175,13 @@ public final class Soak {
                         sample.diskBytes >> 20,
                         outcomes.checked.get(),
                         outcomes.wrong.get()));
+    }
+
+    /** Jobs abandon calls on purpose, and the failures of those stay on disk until they are dismissed. */
+    private void dismissFailures() {
+        try (Inspector inspector = new Inspector(cluster.operatorOptions())) {
+            inspector.dismissFailures();
+        }
     }
 
     private void judge(String key, ToLongFunction<Sample> quantity) {
@@ -231,7 +240,6 @@ public final class Soak {
         return cluster.censuses().stream().mapToLong(count).sum();
     }
 
-    /** Unobserved failures are left out: there are soon as many as a kernel keeps. */
     private static long entries(Census census) {
         return census.promiseEntries()
                 + census.settledPromises()

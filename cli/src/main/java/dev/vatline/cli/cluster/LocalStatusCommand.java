@@ -8,6 +8,7 @@ import dev.vatline.node.admin.Health;
 import dev.vatline.platform.inject.Rule;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -60,7 +61,8 @@ final class LocalStatusCommand implements Callable<Integer> {
             try {
                 if (cluster.isRunning()) {
                     Health health = cluster.health();
-                    problems = health.problems();
+                    problems = Stream.concat(health.waitingWork().stream(), health.problems().stream())
+                            .toList();
                     serving = health.isServing();
                 }
             } catch (IllegalStateException unanswered) {

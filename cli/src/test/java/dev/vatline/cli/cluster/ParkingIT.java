@@ -30,7 +30,7 @@ class ParkingIT {
                 private long held;
                 public Promise<Long> pay(long cents) { held += cents; return later().settle(cents); }
                 public Promise<Long> begin(long cents) { pay(cents); return held(); }
-                public Promise<Long> settle(long cents) { held -= cents; return Promise.of(cents / %d); }
+                public Promise<Long> settle(long cents) { held -= cents; return Promise.of(cents / DIVISOR); }
                 public Promise<Long> held() { return Promise.of(held); }
             }
             """;
@@ -91,7 +91,7 @@ class ParkingIT {
 
     private String jar(String name, int divisor) throws IOException {
         Path classes = Files.createDirectory(folder.resolve(name));
-        Path source = Files.writeString(folder.resolve("Bank.java"), SOURCE.formatted(divisor));
+        Path source = Files.writeString(folder.resolve("Bank.java"), SOURCE.replace("DIVISOR", "" + divisor));
         String classPath = System.getProperty("java.class.path");
         run("javac", "-proc:none", "-nowarn", "-cp", classPath, "-d", classes.toString(), source.toString());
         run("jar", "cf", folder.resolve(name + ".jar").toString(), "-C", classes.toString(), ".");

@@ -1,6 +1,7 @@
 package dev.vatline.simulator.diagnosis;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.api.Blueprint;
@@ -115,7 +116,7 @@ class UnfinishedWorkTest {
                     load = new byte[CAPS.valueBytes() + 1];
                     yield Promise.of(load.length);
                 }
-                case RETURNS_WHAT_CANNOT_BE_SENT -> Promise.of(new StringBuilder());
+                case RETURNS_WHAT_CANNOT_BE_SENT -> Promise.of(new Object());
             };
         }
 
@@ -241,6 +242,14 @@ class UnfinishedWorkTest {
         assertThat(payments).allMatch(Promise::succeeded);
         assertThat(broken.failure().orElseThrow().type()).isEqualTo("BrokenByOperator");
         assertThat(waitingWork()).isEmpty();
+    }
+
+    @Test
+    void theTestKitNamesAParkedTurn() {
+        worker.stepAlone(Ending.THROWS);
+        assertThatThrownBy(world::assertTablesEmpty).hasMessageContaining("parked by IllegalStateException: oops");
+        assertThatThrownBy(() -> client.await(worker.held()))
+                .hasMessageContaining("parked by IllegalStateException: oops");
     }
 
     @Test
