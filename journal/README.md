@@ -52,6 +52,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Values](values.md) | Encoding messages and fields |
 | [Directory](directory.md) | Names, kept by ordinary durable objects |
 | [Errors in a turn](errors-in-turns.md) | An overflow that lost another vat's rows, metering the class path, and the host's settings |
+| [Parking](parking.md) | What waits behind a step with a bug, and the ways in which a failure went unseen |
 | [Isolation](isolation.md) | Metering a program, stopping a call inside the JDK, and why forecasting its time failed |
 | [Static fields](static-fields.md) | Accepting comparators and lookup tables, and still sharing nothing changeable |
 | [Revocation](revocation.md) | What a node that is cut off does with a revoked token |
