@@ -101,8 +101,9 @@ final class Outsider extends ApiVoice {
         process.client().kernel();
     }
 
-    void close() {
-        process.client().close();
+    /** Another than {@link #client}, if the process has been replaced. */
+    Client latestClient() {
+        return process.client();
     }
 
     private Ref export() {

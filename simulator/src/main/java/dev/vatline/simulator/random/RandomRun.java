@@ -165,7 +165,10 @@ public final class RandomRun {
                     .violations();
         }
         if (violations.isEmpty()) {
-            clients.forEach(Outsider::close);
+            if (!clients.isEmpty()) {
+                new Departures(world)
+                        .closeAll(clients.stream().map(Outsider::latestClient).toList());
+            }
             world.assertTablesEmpty();
         }
         return violations;
