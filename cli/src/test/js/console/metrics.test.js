@@ -62,7 +62,7 @@ test("the alerts name only metrics that exist", async () => {
   const names = readFileSync("../../dist/alerts.yml", "utf8").match(/vatline_\w+/g) ?? [];
   assert.ok(names.length > 0);
   assert.deepEqual(
-    names.filter((name) => !page.includes(`\n${name}{`)),
+    names.filter((name) => !new RegExp(`^${name}[{ ]`, "m").test(page)),
     [],
   );
 });
