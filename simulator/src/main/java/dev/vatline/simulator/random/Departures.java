@@ -32,7 +32,8 @@ final class Departures {
             SimulatedNode other = world.nodes().get(dice.nextInt(world.nodes().size()));
             world.after(moment(), () -> harm(other));
         }
-        Duration outage = Duration.ofMillis(dice.nextInt(LONGEST_OUTAGE_MILLIS)).plusNanos(1_000L * LATEST_MOMENT_MICROS);
+        Duration outage =
+                Duration.ofMillis(dice.nextInt(LONGEST_OUTAGE_MILLIS)).plusNanos(1_000L * LATEST_MOMENT_MICROS);
         long endNanos = world.nowNanos() + outage.toNanos();
         world.after(outage, world::heal);
         if (dice.nextBoolean()) {

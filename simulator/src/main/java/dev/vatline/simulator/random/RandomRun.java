@@ -233,11 +233,14 @@ public final class RandomRun {
             world.settle();
             Census census = world.census();
             if (census.parkedTurns() > 0) {
+                // Every kernel is read before any time passes, since a leader may then be handing over.
+                List<Runnable> decisions = new ArrayList<>();
                 for (int kernel : world.kernelIds()) {
                     world.kernel(kernel)
                             .parkedTurns()
-                            .forEach(turn -> world.await(Bugs.decide(operator, kernel, turn)));
+                            .forEach(turn -> decisions.add(() -> world.await(Bugs.decide(operator, kernel, turn))));
                 }
+                decisions.forEach(Runnable::run);
             } else if (census.failures() > 0) {
                 List<CompletableFuture<?>> dismissals = new ArrayList<>();
                 for (int kernel : world.kernelIds()) {
