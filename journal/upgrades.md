@@ -1,4 +1,4 @@
-# Upgrades: one saved name, two rounds, and a fallback
+# Upgrades: one saved name, two rounds, and nothing silent
 
 **Problem.** A program changes while millions of objects and continuations that older versions saved are spread over hundreds
 of kernels. Nothing may be lost or rejected, and a bad version must be reversible.
@@ -19,8 +19,8 @@ that had not, and be refused. So every kernel first gets the jar, and runs on it
 read. `DeployTest` cuts a region off in between, and checks that no kernel switches and that the new method already works.
 
 **Rollback is never refused.** The same check in reverse would refuse nearly every rollback, since any added class or step
-might be in use. A turn leaves no trace until it ends, so one that cannot read its state is simply tried on the versions that
-ran before. Plain calls get no such fallback, or a removed method could be called for ever.
+might be in use. The first release tried a turn that could not read its state on the versions that ran before. That is gone:
+see below.
 
 **Where jars live.** They are rows of each kernel's host, fetched when its first vat of that program is made. Replication,
 snapshots and failover then need to know nothing about programs. It took one addition to the kernel: any turn can read its
@@ -28,3 +28,57 @@ host's rows.
 
 **Checked** in the simulator: nine kernels, every kind of fault, 900 calls and continuations across an upgrade that renames a
 class, a field and a step; none was lost or rejected.
+
+## Four silent wrong answers in the first release
+
+Trying it as a settlement engineer would found these. A payment of 50,000 passed a new limit of 1,000, because the row that the
+new constructor refused sent the whole turn to the old code. A rollback, one write and a roll forward turned `pledged=600` into 0.
+`long cents` to `BigDecimal amount` was accepted, and read null. A new field's initializer did not run.
+
+**Why the tests missed them.** They asserted them: the fallback and the null field were documented features, and `DeployTest` and the
+audit checked that an added class "outlives a rollback". Every upgrade test used two hand-written versions whose differences
+were all in an object's own fields, the one place where unknown data was kept. The simulator varies faults, never programs.
+`RandomVersionsTest` now varies the programs.
+
+**The fallback is deleted.** A turn that the running version cannot read is parked. The staged version is still tried, since it is
+the one that the operator has just chosen. A program that catches the error from `table.get` is parked all the same.
+
+**Unknown components.** Records are immutable, so an old version changes one by making another, and the runtime cannot see which
+old record a new one stands for. The options:
+
+| Option | Why not, or why |
+|---|---|
+| Refuse the rollback if any component was added | Refuses the commonest rollback, when it is most needed. |
+| Merge by position: a new record inherits from the one at its path | Silently wrong. `last = new Payment(...)` would inherit the previous payment's fee, and a list has no stable positions. |
+| Park every turn that meets one | Safe, but even reads stop. |
+| Keep them by the record's identity, and park a turn that would drop one | Chosen. |
+
+There is one exception: a row that is read and put again under its key inherits, because the key is the entity's identity, as in an
+SQL `UPDATE`. Without it a rollback could write no row at all.
+
+Loss is found by counting. The unknown components in what the turn overwrites, less those in what it saves, are compared by content, so
+no lineage is tracked and moves between fields and rows need no special case. Only null is dropped freely. Zero looked safe too, but
+a reader that lacks the type cannot tell `long` 0, which would come back, from `Optional.of(0L)`, which would come back empty.
+
+A blind `put` or `remove` must read the old row to know what it destroys, and the kernel goes to some trouble not to read it. So the
+registry tells each kernel whether any version has components that the running one may lack: during a change, after a rollback, or
+after an allowed removal. Only then are unread rows checked. It also sends their names, because a promise's value is the one place
+where an unknown component may be innocent, coming from another program. Only a name from this program's history parks the step.
+
+Failing such a call was the first plan, since parking holds up its object. But the failure would be `THREW`, on which a careful
+sender does not refund, and during an upgrade's first round the same turn can simply run on the staged version.
+
+**Initializers.** Running the real constructor on a scratch object needs arguments and has effects. Refusing every initializer would
+refuse `= new ArrayList<>()`. So `Constructors` cuts each constructor into statements where the stack is empty, and one that sets a field
+and uses no parameter is copied into a static method. A field that is set in any other way, or filled later, or set by a method that
+the constructor calls, refuses the upgrade. The first version dropped the statement's leading `this`, which for
+`other(1).x = 5` would have made a class that does not verify. It now leaves it on the stack.
+
+**Migrations have numbered forms.** Choosing a migration by which names the saved record has cannot see a change of unit, and lets an
+older version read the new form as zeros. So a record or object with migrations carries its form in a CBOR tag, and one without any
+is written as before. In the schema each form is a subtree, and the new version lists every form that it can read, so the
+existing comparison checks migrations with no code of its own. `Installation` was the first user.
+
+**The check** cut recursion at the first repeat of a class, so it never saw inside `Box<Box<Long>>`, nor that a recursive component
+had become another type. It now cuts at a repeat of the whole type, and records where the type repeats. It also forgot removed
+tables, which could then return with another key. A schema that the first release saved is completed from its newest jar.

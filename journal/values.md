@@ -43,3 +43,33 @@ name, for ever.
 **A step's result is named lazily.** If every step had a promise, a failure that nobody waited for would reject that promise
 and vanish. A step gets one only when its result is used, and a step that returns the next step hands its resolver on. A
 loop of 20,000 steps uses one promise.
+
+## The same, or the turn fails
+
+The first release checked one case of a value that comes back changed: a sorted collection directly in a field. It missed the same in
+a record or a row, a record whose constructor refuses or changes what was saved, and a row changed in place. Its round-trip tests
+compared with `equals`, which a `TreeMap` and its unsorted copy pass, and used only types that its author had thought of.
+`RandomShapesTest` compiles random types and compares each collection's class and order too. 120 seeds, 18,000 types, found no more.
+
+**Sorted collections.** Refusing them everywhere would have been a few lines, but `Map<K, V> m = new TreeMap<>()` is ordinary Java. A
+tag of three bytes says sorted, enum or set, and the reader makes that class if the declared type allows it.
+
+**The rest is refused by `RoundTrip`,** which walks a saved value beside its shape and runs each record's constructor again. Decoding
+the bytes and comparing would be simpler, but costs a whole read, and `Set.copyOf` orders its items differently in each JVM.
+
+**A row changed in place** could have been saved at the end of the turn. But the manual said that values are copies, so a program may
+sort one for display or change one and then decide against it, and saving that would be a new silent fault. The turn fails instead.
+`Contents` lists a mutable value's leaves when it is got or put, and again at the end. Encoding it twice was rejected because encoding
+has effects: it exports objects and makes broken promises.
+
+**Strict input needs no flag.** A vat cannot know who sent a message, and a flag on the message would miss resolvers and JavaScript's
+answers. But JSON objects reach the writer as maps, and Java's records as records. Maps are now written with a count and records with
+a break, and a record that is read from a counted map must match exactly. Both were already legal CBOR to the first release's reader.
+
+**Numbers.** "Never rounded" cannot be literal, or 0.1 would be no `double`. A decimal is accepted if the nearest binary number prints
+as the same digits, so 9007199254740993 and 1e400 are refused, and all that Java, JavaScript or `%.17g` prints is read back.
+
+**Cost,** by `TurnCost` on the first release and on this one, side by side. Median and range of three runs, in nanoseconds, on a machine
+with a load of twice its cores:
+
+COSTS

@@ -3,6 +3,7 @@ package dev.vatline.values;
 import dev.vatline.api.Remote;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** All that values and proxies need from their holder, which is a vat's turn or a client. */
@@ -46,4 +47,7 @@ public interface Scope {
     default RuntimeException unreadable(RuntimeException error) {
         return error;
     }
+
+    /** Hears of the components of a promise's value that its declared type lacks. They are skipped unless this throws. */
+    default void foundInResult(Object record, List<Unknown> components) {}
 }

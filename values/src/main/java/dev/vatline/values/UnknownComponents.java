@@ -4,7 +4,7 @@ import java.util.List;
 
 /** What a reader does with the components that a record's class does not declare. Those that are null say nothing, and are skipped. */
 public interface UnknownComponents {
-    /** For a result, which its reader only looks at. */
+    /** For one who only looks at a value. */
     UnknownComponents SKIP = (_, _) -> {};
 
     /** For arguments: a method must not run on part of what it was asked. */

@@ -22,13 +22,15 @@ public final class Values {
 
     /** Throws a {@link ValueException} if the value does not have that shape. */
     public static @Nullable Object decode(Value value, Shape shape, Scope scope) {
-        return value.bytes().length == 0 ? shape.ofNull() : ValueReader.read(value, scope, in -> in.value(shape));
+        return decode(value, shape, scope, UnknownComponents.SKIP);
     }
 
-    /** As above, for saved state. */
-    public static @Nullable Object decode(Value value, Shape shape, Scope scope, KeptComponents kept) {
+    public static @Nullable Object decode(Value value, Shape shape, Scope scope, UnknownComponents unknown) {
+        if (value.bytes().length == 0) {
+            return shape.ofNull();
+        }
         return ValueReader.read(value, scope, in -> {
-            in.onUnknown(kept);
+            in.onUnknown(unknown);
             return in.value(shape);
         });
     }

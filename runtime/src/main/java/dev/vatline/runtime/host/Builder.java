@@ -31,11 +31,10 @@ record Builder(
                 jars.put(digest, jar);
             }
         }
-        Installation before = installed.getOrDefault(program, wanted);
         if (sent.isEmpty() && !jars.containsKey(wanted.current())) {
             throw new Refusals.NoSuchProgram(program);
         }
-        installed.put(program, wanted.following(before));
+        installed.put(program, wanted);
         hosts.scope().add(new Act.RetryParked(program), 0);
     }
 

@@ -6,6 +6,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.values.Packed;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The one object of each kernel's system vat. A client or a vat calls its own kernel's, at the {@link FrontDesk}, which
@@ -62,5 +63,10 @@ public interface Host extends FrontDesk {
 
     /** At a kernel that runs the program. */
     Promise<Void> install(
-            String program, String current, Optional<String> staged, List<String> reach, List<byte[]> jars);
+            String program,
+            String current,
+            Optional<String> staged,
+            List<String> reach,
+            List<byte[]> jars,
+            Optional<Set<String>> doubtful);
 }

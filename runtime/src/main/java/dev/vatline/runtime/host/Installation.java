@@ -1,30 +1,27 @@
 package dev.vatline.runtime.host;
 
+import dev.vatline.api.Migration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
  * Which jars, by digest, run a program's vats in one kernel.
  *
  * @param staged the next version, which some other kernels may already run
- * @param earlier versions that ran here before, the most recent first
  * @param reach see {@link Reach}
+ * @param doubtful the names of record components that some version has and the running one may lack. It is absent if the
+ *     running version knows all that any could have saved.
  */
-public record Installation(String current, Optional<String> staged, List<String> earlier, List<String> reach) {
-    private static final int EARLIER_VERSIONS = 16;
+public record Installation(
+        String current, Optional<String> staged, List<String> reach, Optional<Set<String>> doubtful) {
+    /** As the first release saved it, with the versions that had run before. */
+    record WithHistory(String current, Optional<String> staged, List<String> earlier, List<String> reach) {}
 
-    /** Whether a saved record may have a component that the running version does not declare. */
-    boolean mayMeetUnknown() {
-        return staged.isPresent() || !earlier.isEmpty();
-    }
-
-    /** This, remembering the versions that ran before it. */
-    Installation following(Installation before) {
-        List<String> ran = Stream.concat(Stream.of(before.current), before.earlier.stream())
-                .filter(digest -> !digest.equals(current))
-                .limit(EARLIER_VERSIONS)
-                .toList();
-        return new Installation(current, staged, ran, reach);
+    @Migration(from = 1)
+    static Installation of(WithHistory old) {
+        boolean hasChanged = old.staged.isPresent() || !old.earlier.isEmpty();
+        return new Installation(
+                old.current, old.staged, old.reach, hasChanged ? Optional.of(Set.of()) : Optional.empty());
     }
 }

@@ -118,7 +118,7 @@ public final class KernelPrograms implements Programs {
     }
 
     private static TurnRunner runner(Delivery delivery, Installation installation, Code code) {
-        return new TurnRunner(new TurnScope(delivery).checkingOverwrites(installation.mayMeetUnknown()), code);
+        return new TurnRunner(new TurnScope(delivery).doubting(installation.doubtful()), code);
     }
 
     private Installed installed(Delivery delivery) {

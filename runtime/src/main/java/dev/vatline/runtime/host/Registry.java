@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -164,7 +165,15 @@ record Registry(
                 .map(version -> Objects.requireNonNull(jars.get(at.digest(version))))
                 .toList();
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
-        return hosts.at(kernel).install(name, at.digest(at.current()), staged, at.reach(), sent);
+        return hosts.at(kernel).install(name, at.digest(at.current()), staged, at.reach(), sent, doubtful(name, at));
+    }
+
+    /** See {@link Installation}. */
+    private Optional<Set<String>> doubtful(String name, Registration at) {
+        Schema saved = Objects.requireNonNull(schemas.get(name));
+        boolean runsOnlyNewest =
+                at.current() == at.digests().size() && (at.staged() == 0 || at.staged() == at.current());
+        return runsOnlyNewest && !saved.hasRemovedComponents() ? Optional.empty() : Optional.of(saved.componentNames());
     }
 
     /** All that the program's versions could have saved. */

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,8 +110,13 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<Void> install(
-            String program, String current, Optional<String> staged, List<String> reach, List<byte[]> sent) {
-        builder().install(program, new Installation(current, staged, List.of(), reach), sent);
+            String program,
+            String current,
+            Optional<String> staged,
+            List<String> reach,
+            List<byte[]> sent,
+            Optional<Set<String>> doubtful) {
+        builder().install(program, new Installation(current, staged, reach, doubtful), sent);
         kernelPrograms.forget(program);
         return sent.isEmpty() ? Promise.done() : loading().start(sent, List.of());
     }

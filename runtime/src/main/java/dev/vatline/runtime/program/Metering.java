@@ -9,6 +9,7 @@ import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import dev.vatline.runtime.bytecode.Initializers;
 import java.lang.classfile.*;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.*;
@@ -53,7 +54,8 @@ final class Metering implements CodeTransform {
 
     static byte[] rewrite(ClassModel model, ClassHierarchyResolver hierarchy, Budget budget) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
-        return files.transformClass(MethodReferences.expand(model, files), (builder, element) -> {
+        ClassModel expanded = MethodReferences.expand(Initializers.addTo(model, files), files);
+        return files.transformClass(expanded, (builder, element) -> {
             if (element instanceof MethodModel method
                     && method.code().orElse(null) instanceof CodeAttribute code
                     && !isTrivial(method, code)) {

@@ -1,6 +1,5 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.runtime.bytecode.Initializers;
 import java.lang.classfile.*;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
@@ -48,7 +47,7 @@ final class MethodReferences implements ClassTransform {
     }
 
     static ClassModel expand(ClassModel model, ClassFile files) {
-        return files.parse(files.transformClass(Initializers.addTo(model, files), new MethodReferences(model)));
+        return files.parse(files.transformClass(model, new MethodReferences(model)));
     }
 
     /** The JDK's method that an instruction makes a reference to, if it does. */

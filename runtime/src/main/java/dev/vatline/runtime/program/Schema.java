@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Everything that a program can leave in saved state and in messages: its classes, their fields, tables, methods and
@@ -87,6 +88,17 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact) {
                         && (part.role() == Role.COMPONENT
                                 || part.role() == Role.FORMER_FIELD
                                 || part.role() == Role.FORM));
+    }
+
+    /** The first release called a record's components fields, so these include objects' fields. */
+    public Set<String> componentNames() {
+        Set<String> names = new TreeSet<>();
+        parts.forEach((path, part) -> {
+            if (part.role() == Role.COMPONENT || part.role() == Role.FIELD || part.role() == Role.FORMER_FIELD) {
+                names.add(path.substring(part.parent().length() + 1));
+            }
+        });
+        return names;
     }
 
     static String formPath(String path, int form) {

@@ -8,7 +8,9 @@ import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.values.Handle;
 import dev.vatline.values.KeptComponents;
 import dev.vatline.values.Scope;
+import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
+import dev.vatline.values.Values;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.NameIndex;
 import dev.vatline.wire.Outcome;
@@ -19,6 +21,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +41,7 @@ public final class TurnScope implements Scope {
     private String method = "";
     private List<RowTable<?, ?>> watchedTables = List.of();
     private final KeptComponents kept = new KeptComponents();
-    private boolean rowsMayHaveUnknown;
+    private Optional<Set<String>> doubtful = Optional.empty();
 
     /** Why this version cannot take the turn. Catching the exception does not change that. */
     private @Nullable ValueException unfit;
@@ -46,9 +50,12 @@ public final class TurnScope implements Scope {
         this.delivery = delivery;
     }
 
-    /** Has rows checked for unknown components even when they are overwritten unread, which costs a read for each. */
-    public TurnScope checkingOverwrites(boolean mayHaveUnknown) {
-        rowsMayHaveUnknown = mayHaveUnknown;
+    /**
+     * Says, if present, that another version of the program may have components that this one lacks, and gives their
+     * names. Rows are then checked even when they are overwritten unread, which costs a read for each.
+     */
+    public TurnScope doubting(Optional<Set<String>> components) {
+        doubtful = components;
         return this;
     }
 
@@ -122,6 +129,19 @@ public final class TurnScope implements Scope {
     public boolean isExportedAs(Object object, long name) {
         LiveObject live = object instanceof Durable<?> durable ? find(durable) : null;
         return live != null && live.name() == name;
+    }
+
+    /** Another program's result can have more than this one asks for. A result from another version of this one cannot. */
+    @Override
+    public void foundInResult(Object record, List<Unknown> components) {
+        for (Unknown component : components) {
+            if (doubtful.isPresent() && doubtful.get().contains(component.name())) {
+                throw unfit(new ValueException(
+                        ValueException.Kind.WOULD_LOSE_DATA,
+                        "a result has a " + record.getClass().getSimpleName() + " with "
+                                + Values.quote(component.name()) + ", which only another version knows"));
+            }
+        }
     }
 
     @Override
@@ -232,7 +252,7 @@ public final class TurnScope implements Scope {
         for (int i = 0; i < watchedTables.size(); i++) {
             watchedTables.get(i).requireChangesPut();
         }
-        if (rowsMayHaveUnknown || !kept.isEmpty()) {
+        if (doubtful.isPresent() || !kept.isEmpty()) {
             requireNothingLost();
         }
         changedTables.forEach(RowTable::save);

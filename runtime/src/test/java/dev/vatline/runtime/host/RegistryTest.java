@@ -7,6 +7,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.values.PlainValues;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;
@@ -39,6 +40,39 @@ class RegistryTest {
     void aKernelNeverSwitchesToAJarThatItLacks() {
         assertThatThrownBy(() -> bench.ask(HOST, "install", "app", "digest", null, List.of(), List.of()))
                 .hasMessageContaining("NoSuchProgram");
+    }
+
+    @Test
+    void kernelsAreToldOfUnknownComponentsOnlyWhileSomeVersionCouldMeetThem() {
+        String first = "record Bal(long free) {} class App extends Durable<Void> { Table<Long, Bal> rows = table(); }";
+        release(first, FrontDesk.Intent.DEPLOY);
+        assertThat(doubtful()).isNull();
+
+        Turn upgrading = release(first.replace("long free", "long free, long pledged"), FrontDesk.Intent.UPGRADE);
+        assertThat(doubtful()).isEqualTo(List.of("free", "pledged"));
+        finish(upgrading);
+        assertThat(doubtful()).isNull();
+
+        finish(bench.call(HOST, "revert", "app", 1));
+        assertThat(doubtful()).isEqualTo(List.of("free", "pledged"));
+        finish(bench.call(HOST, "revert", "app", 2));
+        assertThat(doubtful()).isNull();
+
+        finish(release(first, FrontDesk.Intent.UPGRADE_WITH_REMOVALS));
+        assertThat(doubtful()).isEqualTo(List.of("free", "pledged"));
+    }
+
+    /** The last argument of what a kernel would be told to install. */
+    private Object doubtful() {
+        Act.Send install = Bench.acts(bench.call(HOST, "push", "app", 1, false), Act.Send.class)
+                .getFirst();
+        return ((List<?>) PlainValues.of(install.message())).getLast();
+    }
+
+    /** Runs both rounds of a change that no kernel has to hear of. */
+    private void finish(Turn changing) {
+        Turn staged = bench.resume(Bench.acts(changing, Act.Await.class).getFirst());
+        bench.resume(Bench.acts(staged, Act.Await.class).getFirst());
     }
 
     /** Sends a jar and lets its loading end. Returns the turn that then releases it. */

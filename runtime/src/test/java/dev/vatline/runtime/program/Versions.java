@@ -6,6 +6,7 @@ import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
 import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Act;
@@ -13,6 +14,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** One object of the class {@code A}, run by whichever version of its program was chosen last. */
 final class Versions {
@@ -65,6 +67,11 @@ final class Versions {
         return bench.call(object, "run", what);
     }
 
+    /** Settles what a step waits for. */
+    void settle(Act.Await step, Object value) {
+        bench.settle(step.promises()[0], Outcomes.of(value, bench.scope()));
+    }
+
     String resume(Act.Await step) {
         return shown(bench.resume(step));
     }
@@ -78,7 +85,8 @@ final class Versions {
     }
 
     private Turn runTurn(Delivery delivery) {
-        return new TurnRunner(new TurnScope(delivery).checkingOverwrites(true), current).run(_ -> null);
+        return new TurnRunner(new TurnScope(delivery).doubting(Optional.of(saved.componentNames())), current)
+                .run(_ -> null);
     }
 
     private static LoadedProgram load(String source) {

@@ -197,6 +197,29 @@ class VersionsTest {
         assertThat(app.resume(steps.getLast())).isEqualTo("null");
     }
 
+    record Pledged(long free, long pledged) {}
+
+    record Annotated(long free, String note) {}
+
+    @Test
+    void aResultFromTheNewerVersionParksItsStepButOneFromAnotherProgramIsRead() {
+        String first = """
+                interface I extends Remote { Promise<String> run(String what); } interface S { void step(Promise<Bal> taken); }
+                record Bal(long free) {}
+                class A extends Durable<S> implements I, S { long total; public void step(Promise<Bal> taken) { total += taken.get().free(); }
+                  public Promise<String> run(String what) { Promise<Bal> p = Durable.<Bal>newPromise().promise(); after(p).step(p); return Promise.of(""); } }""";
+        Versions app = new Versions(first);
+        assertThat(app.upgrade(first.replace("long free", "long free, long pledged")))
+                .isEmpty();
+        app.switchTo(1);
+        Act.Await step = Bench.acts(app.turn(""), Act.Await.class).getFirst();
+
+        app.settle(step, new Pledged(400, 600));
+        assertThat(app.resume(step)).startsWith("parked: WouldLoseData: a result has a Bal with \"pledged\"");
+        app.settle(step, new Annotated(400, "thanks"));
+        assertThat(app.resume(step)).isEqualTo("null");
+    }
+
     @Test
     void referencesInWhatAVersionDoesNotKnowStillLeadToTheSameObjects() {
         String hold = "case 'hold' -> { r = List.of(new R(null, List.of(new A(), new A()))); other = new A(); }";

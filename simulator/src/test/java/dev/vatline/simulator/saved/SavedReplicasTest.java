@@ -1,6 +1,7 @@
 package dev.vatline.simulator.saved;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.vatline.api.Blueprint;
@@ -158,6 +159,13 @@ class SavedReplicasTest {
         assertThat(client.await(idle.add(1))).isEqualTo(8);
         client.await(client.frontDesk().rollBack("shop", Optional.empty()));
         assertThat(client.await(idle.version())).isEqualTo("first, kept");
+
+        // The saved schema still judges upgrades, and remembers the removal that it allowed.
+        client.await(client.frontDesk().deploy("shop", ShopJars.SECOND, FrontDesk.Intent.UPGRADE, Optional.empty()));
+        assertThat(client.await(idle.add(1))).isEqualTo(9);
+        assertThatThrownBy(() -> client.await(client.frontDesk()
+                        .deploy("shop", ShopJars.FIRST, FrontDesk.Intent.UPGRADE_WITH_REMOVALS, Optional.empty())))
+                .hasMessageContaining("Shop.total was long and is now int");
     }
 
     private static void retryFailure(SavedCluster cluster, Client client) {
