@@ -59,6 +59,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |
 | [Client](client.md) | Naming results, and noticing a silent node |
 | [Closing and asking through an election](elections-seen-from-outside.md) | Sessions that outlived `close()`, and commands that gave up |
+| [The edges](edges.md) | Keys bound to requests, a browser's resend, the directory's order and true statuses |
 | [Gateway](gateway.md) | Cap'n Web on top of the Java client |
 | [Examples](examples.md) | What the examples and the demo showed |
 

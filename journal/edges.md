@@ -76,7 +76,21 @@ and 403, 404, 409 and 503 are given only when the first call did not run. `vatli
 - A JavaScript number past 2^53 is already rounded. It is passed on as a decimal, which a `double` takes and a `long` refuses.
 - A `$reference` cannot be sent back. Accepting a name would let anyone who can guess one call the object.
 
+## Failures that nobody awaits
+
+The cluster lists a failure only if nobody holds the result, and the gateway held every one. It now notes whether JavaScript asked for a result
+or used it, and otherwise makes a one-way call fail in the same way. A result that is let go unsettled is watched for two seconds first, since
+a release is sent lazily and most results come sooner. One that fails in the moment after that, or just as its node dies, can still go unlisted.
+The Java client has the same gap for a result that its program ignores. The whole cure is in the kernel, with a release that says
+whether the holder looked, and is not built.
+
+## Two restores
+
+Each restore skipped the same 10^12 serials, so two restores of one backup gave out the same ids. A random skip only makes that unlikely.
+The skip now grows with the backup's age, by a million a second. That holds while the earlier restore used fewer than that in each kernel (a
+new session takes half a million), and until the cap of a quarter of all serials, at about 200 days.
+
 ## TCP's timeout
 
 Linux applies `TCP_USER_TIMEOUT` to a peer that is alive and not reading. The ten seconds had been meant for dead peers, which every
-owner of a connection now finds sooner by pings. It is 90 s, longer than any of their deadlines.
+owner of a connection now finds sooner by pings. It is 90 s, longer than any of their deadlines. A reader that slept for 25 s then got all of a 10 MB answer.
