@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.vatline</groupId>
-      <artifactId>vatline-runtime</artifactId>
+      <artifactId>vatline-values</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.vatline</groupId>

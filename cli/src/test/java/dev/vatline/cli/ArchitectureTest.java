@@ -52,7 +52,7 @@ class ArchitectureTest {
             platform: base
             log: base platform
             node: api base wire values kernel runtime platform log
-            client: api base wire values runtime platform
+            client: api base wire values platform
             examples: api client
             gateway: api base wire values kernel runtime platform node client
             simulator: api oracle base wire values kernel runtime platform log node client

@@ -6,13 +6,13 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.vat.SavedState;
-import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -66,7 +66,7 @@ public final class Bench implements Delivery {
     public long create(String className, Object... arguments) {
         long root = fresh(Names.Kind.OBJECT);
         states.put(root, SavedState.unborn(className, null, scope));
-        if (call(root, TurnRunner.CONSTRUCTOR, arguments).outcome() instanceof Outcome.Failure failure) {
+        if (call(root, Order.CONSTRUCTOR, arguments).outcome() instanceof Outcome.Failure failure) {
             throw Outcomes.toFailure(failure);
         }
         return root;

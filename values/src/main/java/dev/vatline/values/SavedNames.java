@@ -16,4 +16,9 @@ public final class SavedNames {
     public static String ofClass(Class<?> type) {
         return of(type, type.getName());
     }
+
+    /** The name that a vat exports an object under, and that a caller chooses among its class's interfaces by. */
+    public static String ofInterface(Class<?> remote) {
+        return of(remote, remote.getSimpleName());
+    }
 }

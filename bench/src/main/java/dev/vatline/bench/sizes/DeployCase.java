@@ -4,7 +4,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.bench.load.Results;
-import dev.vatline.runtime.host.FrontDesk;
+import dev.vatline.values.directory.FrontDesk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package dev.vatline.cli.programs;
 
 import dev.vatline.client.Client;
-import dev.vatline.runtime.host.FrontDesk;
-import dev.vatline.runtime.host.ProgramInfo;
 import dev.vatline.runtime.program.Jar;
+import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.ProgramInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.vatline.cli.programs;
 
 import dev.vatline.client.Client;
-import dev.vatline.runtime.host.ProgramInfo;
+import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -1,7 +1,7 @@
 package dev.vatline.cli.programs;
 
 import dev.vatline.client.Client;
-import dev.vatline.runtime.host.ProgramInfo;
+import dev.vatline.values.directory.ProgramInfo;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package dev.vatline.cli.programs;
 
-import dev.vatline.runtime.host.FrontDesk;
+import dev.vatline.values.directory.FrontDesk;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -6,7 +6,7 @@ import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Reply;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.Routes;
-import dev.vatline.runtime.host.FrontDesk.Ticket;
+import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;

@@ -9,6 +9,7 @@ import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Handle;
 import dev.vatline.values.References;
+import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.util.List;

@@ -3,6 +3,9 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.Order;
+import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
 import java.util.Optional;
 

@@ -7,6 +7,7 @@ import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.References;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.Order;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;

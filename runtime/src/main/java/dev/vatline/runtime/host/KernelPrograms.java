@@ -17,6 +17,7 @@ import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.FrontDesk;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

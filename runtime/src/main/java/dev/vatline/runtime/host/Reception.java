@@ -8,6 +8,8 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.Grant;
 import dev.vatline.values.Packed;
+import dev.vatline.values.directory.Order;
+import dev.vatline.values.directory.ProgramInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

@@ -10,6 +10,8 @@ import dev.vatline.runtime.program.ProgramRefused;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.runtime.program.Upgrade;
 import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.ProgramInfo;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;

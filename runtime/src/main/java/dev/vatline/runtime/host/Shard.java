@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
 import dev.vatline.base.Names;
+import dev.vatline.values.directory.Order;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -7,6 +7,8 @@ import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.values.Packed;
+import dev.vatline.values.directory.Order;
+import dev.vatline.values.directory.ProgramInfo;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.vatline.runtime.vat;
 
 import dev.vatline.api.Durable;
 import dev.vatline.values.RemoteType;
+import dev.vatline.values.SavedNames;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ final class LiveObject {
     void exportAs(Class<?> remote) {
         if (exported == null) {
             if (!RemoteType.implementedBy(type.type()).equals(List.of(remote))) {
-                chosenInterface = ObjectType.interfaceName(remote);
+                chosenInterface = SavedNames.ofInterface(remote);
             }
             exported();
         } else if (!remote.isAssignableFrom(exported.type())) {

@@ -138,11 +138,6 @@ public final class ObjectType {
         return steps;
     }
 
-    /** The name by which saved state says which interface an object was exported under. */
-    public static String interfaceName(Class<?> remote) {
-        return SavedNames.of(remote, remote.getSimpleName());
-    }
-
     /** Every remote interface that an object of this class can be exported under, by that name. */
     public Map<String, Class<?>> interfaces() {
         Map<String, Class<?>> all = new LinkedHashMap<>();
@@ -150,9 +145,10 @@ public final class ObjectType {
         while (!pending.isEmpty()) {
             Class<?> next = pending.remove();
             if (next != Remote.class && Remote.class.isAssignableFrom(next)) {
-                Class<?> twin = all.put(interfaceName(next), next);
+                Class<?> twin = all.put(SavedNames.ofInterface(next), next);
                 if (twin != null && twin != next) {
-                    throw ValueException.unsupported(savedName + " has two interfaces named " + interfaceName(next));
+                    throw ValueException.unsupported(
+                            savedName + " has two interfaces named " + SavedNames.ofInterface(next));
                 }
                 pending.addAll(List.of(next.getInterfaces()));
             }

@@ -16,6 +16,7 @@ import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
+import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.lang.reflect.Constructor;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one delivery on one version of a program: loads the object, calls it, and saves what it did. */
 public final class TurnRunner {
-    /** The method in the message that makes a vat's first object. */
-    public static final String CONSTRUCTOR = "<init>";
 
     /** The class that calls a program's methods. */
     private static final String INVOKER = "dev.vatline.values.Invokers";
@@ -189,7 +188,7 @@ public final class TurnRunner {
             try {
                 return ValueReader.read(delivery.message(), scope, in -> {
                     in.startList();
-                    if (!in.nextName().equals(CONSTRUCTOR)) {
+                    if (!in.nextName().equals(Order.CONSTRUCTOR)) {
                         throw ValueException.wrongType("the vat has not been constructed");
                     }
                     return new RemoteType.Call(constructor, constructor.readArguments(in));
@@ -232,7 +231,7 @@ public final class TurnRunner {
         try {
             return ValueReader.read(scope.delivery().message(), scope, in -> {
                 in.startList();
-                return in.nextName().equals(CONSTRUCTOR);
+                return in.nextName().equals(Order.CONSTRUCTOR);
             });
         } catch (ValueException _) {
             return false;

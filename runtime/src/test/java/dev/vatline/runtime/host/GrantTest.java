@@ -11,6 +11,8 @@ import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Shape;
 import dev.vatline.values.Values;
+import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;

@@ -8,6 +8,7 @@ import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
 import dev.vatline.values.PlainValues;
+import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;

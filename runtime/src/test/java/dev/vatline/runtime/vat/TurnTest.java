@@ -13,6 +13,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.runtime.Bench;
 import dev.vatline.values.Outcomes;
+import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
@@ -214,7 +215,7 @@ class TurnTest {
         assertNotRun(bench.call(ledger, "steal"), "UnknownMethod", "Account has no method \"steal\"");
         assertNotRun(bench.call(ledger, "settle", 1, 1), "UnknownMethod", "settle");
         assertNotRun(bench.call(ledger, "getClass"), "UnknownMethod", "getClass");
-        assertNotRun(bench.call(ledger, TurnRunner.CONSTRUCTOR, 999), "UnknownMethod", "<init>");
+        assertNotRun(bench.call(ledger, Order.CONSTRUCTOR, 999), "UnknownMethod", "<init>");
         assertNotRun(bench.call(ledger, "deposit", "5"), "WrongType", "argument 1 of Account.deposit");
         assertNotRun(bench.call(ledger, "deposit"), "WrongType", "takes (long), but got 0");
         assertNotRun(bench.call(ledger, "deposit", 1, 2), "WrongType", "but got more");

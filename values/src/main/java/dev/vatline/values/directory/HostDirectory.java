@@ -1,14 +1,13 @@
-package dev.vatline.runtime.host;
+package dev.vatline.values.directory;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
-import dev.vatline.runtime.vat.ObjectType;
-import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
+import dev.vatline.values.SavedNames;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Values;
 import java.util.List;
@@ -70,8 +69,8 @@ public final class HostDirectory implements Directory {
                     name,
                     Objects.requireNonNullElse(blueprint.program(), ownProgram),
                     blueprint.className(),
-                    type == Remote.class ? Optional.empty() : Optional.of(ObjectType.interfaceName(type)),
-                    Packed.of(Values.message(TurnRunner.CONSTRUCTOR, blueprint.arguments(), scope), scope),
+                    type == Remote.class ? Optional.empty() : Optional.of(SavedNames.ofInterface(type)),
+                    Packed.of(Values.message(Order.CONSTRUCTOR, blueprint.arguments(), scope), scope),
                     Optional.ofNullable(placement instanceof Blueprint.Placement.InRegion in ? in.region() : null),
                     Optional.ofNullable(placement instanceof Blueprint.Placement.Beside beside ? beside.vat() : null),
                     Optional.ofNullable(placement instanceof Blueprint.Placement.OnKernel on ? on.kernel() : null));

@@ -1,4 +1,4 @@
-package dev.vatline.runtime.host;
+package dev.vatline.values.directory;
 
 import dev.vatline.values.Packed;
 import java.util.Optional;
@@ -18,4 +18,7 @@ public record Order(
         Packed construction,
         Optional<String> region,
         Optional<String> beside,
-        Optional<Integer> kernel) {}
+        Optional<Integer> kernel) {
+    /** The method that {@code construction} names. */
+    public static final String CONSTRUCTOR = "<init>";
+}

@@ -1,4 +1,4 @@
-package dev.vatline.runtime.host;
+package dev.vatline.values.directory;
 
 import dev.vatline.api.Directory;
 import dev.vatline.api.Failure;
