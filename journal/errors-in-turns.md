@@ -44,6 +44,8 @@ What is left:
   the first time in the process, its call site can break as above. Turns that reach it fail until the node restarts.
 
 `OverflowTest` sweeps 25 operations in a new JVM, for deployed and class-path code. With the probe taken out it fails in all three ways.
+Random runs now overflow in reads, throw errors while values are written, and have the kernel's reads throw (`Mishaps`). Of 200 seeds, 31 fail
+without the probe, and 22 if a failed read is not thrown again at the kernel.
 
 ## Class-path programs
 
@@ -62,6 +64,18 @@ are not metered, because they must release locks. An aborted turn discards the c
 static map or a failed initializer.
 
 The test kit's classes stay unmetered, since a test shares static fields with them. It has one thread, so a full heap strikes the turn itself.
+
+On three real nodes, with every kernel's turn filling the heap at once, no node ended. The machine was overloaded, which stretches the times.
+
+| Heap, collector, kernels a node | Turns undone | A round of large arrays | Of a linked list |
+|---|---|---|---|
+| 512 MiB, G1, 1 | 30 | 0.4 s | 1.4 s |
+| 512 MiB, G1, 4 | 120 | 0.8 to 1.1 s | 2.7 to 3.9 s |
+| 512 MiB, ZGC, 1 | 30 | 0.3 s | 1.3 s |
+| 128 MiB, G1, 1 | 30 | 0.3 s | 0.5 s |
+
+Each cluster's first round, which was cold, took 0.9 to 2.8 s. One such turn alone took 0.7 s, and an endless loop or sleep 0.53 s. The price is the
+meter's: an increment took 0.9 µs unmetered and 1.5 µs metered, the medians of three noisy runs.
 
 ## The host's settings
 

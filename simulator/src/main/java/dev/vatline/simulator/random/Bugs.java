@@ -22,13 +22,16 @@ final class Bugs {
     private static final Duration ROUND = Duration.ofMillis(150);
 
     /** Stops a turn that would get through if it were run again. */
-    static final class Bug extends RuntimeException {}
+    static final class Bug extends StackOverflowError {}
+
+    final Mishaps mishaps;
 
     private final SplittableRandom dice;
     private boolean areActive;
 
     Bugs(long seed) {
         dice = new SplittableRandom(seed * 43);
+        mishaps = new Mishaps(seed, this::areActive);
     }
 
     boolean areActive() {

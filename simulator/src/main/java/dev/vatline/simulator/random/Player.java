@@ -28,6 +28,13 @@ final class Player extends Durable<Cues> implements Performer, Cues {
 
     @Override
     public Promise<Parcel> perform(Parcel message) {
+        bugs().mishaps
+                .visit(
+                        rows,
+                        () -> new Player("").rows,
+                        List.of(
+                                row -> rows.put(0, row),
+                                sent -> export(Performer.class, this).hear(sent)));
         TurnVoice voice = new TurnVoice();
         Part part = new Part(voice, this);
         Result.Data letter = voice.unpack(message);

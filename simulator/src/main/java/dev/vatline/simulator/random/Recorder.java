@@ -63,7 +63,7 @@ final class Recorder {
     Programs watch(Programs programs, Rows rows, Supplier<Optional<Event>> trueTime) {
         return delivery -> {
             Notes notes = new Notes(this, new ArrayList<>());
-            Turn turn = ScopedValue.where(TURN, notes).call(() -> programs.run(delivery));
+            Turn turn = ScopedValue.where(TURN, notes).call(() -> bugs.mishaps.run(programs, delivery));
             boolean hasBug = turn.outcome() instanceof Outcome.Failure failure
                     && failure.type().equals(Bugs.Bug.class.getSimpleName());
             if (!notes.events.isEmpty() && (hasBug || !(turn.outcome() instanceof Outcome.Failure))) {
