@@ -7,8 +7,8 @@ import dev.vatline.runtime.program.GuardedDelivery;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.ProgramCache;
 import dev.vatline.runtime.program.Runaways;
-import dev.vatline.runtime.vat.Backstop;
 import dev.vatline.runtime.vat.Code;
+import dev.vatline.runtime.vat.OutOfMemoryRetry;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
@@ -46,6 +46,6 @@ public final class VatRuntime {
     public Programs programs(int kernel, Settings settings) {
         Programs programs =
                 new KernelPrograms(kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
-        return programs.runningWith(GuardedDelivery.around(new Backstop(runaways.around(programs)))::run);
+        return programs.runningWith(GuardedDelivery.around(new OutOfMemoryRetry(runaways.around(programs)))::run);
     }
 }

@@ -108,7 +108,7 @@ public final class TurnRunner {
         try {
             return body.get().deciding(resolver);
         } catch (Throwable error) {
-            return undone(Backstop.blame(error)).deciding(resolver);
+            return undone(OutOfMemoryRetry.blame(error)).deciding(resolver);
         } finally {
             code.endBudget();
             CurrentTurn.set(null);

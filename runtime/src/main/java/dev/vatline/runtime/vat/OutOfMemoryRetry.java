@@ -9,7 +9,7 @@ import dev.vatline.kernel.turn.Turn;
  * strikes whoever allocates next, so the turn is first given a second try, alone and after a collection. A turn changes
  * nothing until it has ended, so it can be tried twice.
  */
-public final class Backstop implements Programs {
+public final class OutOfMemoryRetry implements Programs {
     /** Held for the second try. */
     private static final Object LAST_TRY = new Object();
 
@@ -22,7 +22,7 @@ public final class Backstop implements Programs {
         }
     }
 
-    public Backstop(Programs programs) {
+    public OutOfMemoryRetry(Programs programs) {
         this.programs = programs;
     }
 
