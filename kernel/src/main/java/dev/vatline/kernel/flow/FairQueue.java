@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Says which flow goes next: deficit round robin, with newly active flows first, as in fq_codel. Each flow may spend one
- * quantum in a round. One that stays within that never waits for a round, however many others have a backlog.
+ * Says which flow goes next: deficit round robin, with newly active flows first, as in fq_codel. A flow earns an equal part
+ * of all that is served, and can save one quantum. One that spends less than it earns never waits for a round, however many others have a backlog.
  */
 public final class FairQueue {
     public static final long NONE = -1;
@@ -22,8 +22,9 @@ public final class FairQueue {
     private static final class Flow {
         final long id;
         long deficit;
-        long round;
+        long earnedUntil;
         long waker;
+        boolean hasOverrun;
         boolean isActive;
 
         Flow(long id, long deficit) {
@@ -37,8 +38,9 @@ public final class FairQueue {
     private final Deque<Flow> fresh = new ArrayDeque<>();
     private final Deque<Flow> backlogged = new ArrayDeque<>();
     private Deque<Flow> serving = fresh;
-    private long round;
-    private int leftInRound;
+
+    /** What a flow would have had by now, if it had always been active. */
+    private long fairShare;
 
     public FairQueue(long quantum) {
         this.quantum = quantum;
@@ -73,10 +75,6 @@ public final class FairQueue {
             Flow spent = backlogged.remove();
             spent.deficit += quantum;
             backlogged.add(spent);
-            if (--leftInRound <= 0) {
-                round++;
-                leftInRound = backlogged.size();
-            }
         }
         return serving.element().id;
     }
@@ -85,10 +83,12 @@ public final class FairQueue {
     public void served(long cost, boolean hasMore) {
         Flow flow = Objects.requireNonNull(serving.peek());
         flow.deficit = Math.max(flow.deficit - cost, -MOST_QUANTA_OWED * quantum);
-        flow.round = round;
+        flow.hasOverrun = cost >= quantum;
+        flow.earnedUntil = fairShare;
+        fairShare += cost / (fresh.size() + backlogged.size());
         if (!hasMore) {
             serving.remove().isActive = false;
-            round += hasFlow(true) ? 0 : 1;
+
         } else if (flow.deficit <= 0 && !fresh.isEmpty() && fresh.element().equals(flow)) {
             backlogged.add(fresh.remove());
         }
@@ -118,8 +118,8 @@ public final class FairQueue {
         if (!flow.isActive) {
             flow.isActive = true;
             flow.waker = waker;
-            if (flow.deficit > 0 && flow.round != round) {
-                flow.deficit = quantum;
+            if (!flow.hasOverrun) {
+                flow.deficit = Math.min(quantum, flow.deficit + fairShare - flow.earnedUntil);
             }
             (mayGoAhead && flow.deficit > 0 ? fresh : backlogged).add(flow);
         }

@@ -12,12 +12,12 @@ final class Flight {
 
     static final long NONE = Long.MIN_VALUE;
 
-    private record Sent(long number, long millis, long lowestSequence, long cost, long sharedCost) {}
+    private record Sent(long number, long millis, long lowestSequence, long cost, long overdraft) {}
 
     private final Deque<Sent> packets = new ArrayDeque<>(2);
     private final Total total;
     private long cost;
-    private long sharedCost;
+    private long overdraft;
     private long countedCost;
 
     Flight(Total total) {
@@ -28,9 +28,9 @@ final class Flight {
         return cost;
     }
 
-    /** The part that came from the queue of light flows. */
-    long sharedCost() {
-        return sharedCost;
+    /** The part that was sent beyond the window. */
+    long overdraft() {
+        return overdraft;
     }
 
     long totalCost() {
@@ -38,19 +38,19 @@ final class Flight {
     }
 
     /** Adds a chunk to a packet, which is the latest. */
-    void add(long number, long nowMillis, Chunk chunk, boolean isShared) {
+    void add(long number, long nowMillis, Chunk chunk, boolean isOverdraft) {
         Sent before = !packets.isEmpty() && packets.getLast().number == number
                 ? packets.removeLast()
                 : new Sent(number, nowMillis, Long.MAX_VALUE, 0, 0);
-        long shared = isShared ? chunk.cost() : 0;
+        long overdrawn = isOverdraft ? chunk.cost() : 0;
         packets.add(new Sent(
                 number,
                 nowMillis,
                 Math.min(before.lowestSequence, chunk.firstSequence()),
                 before.cost + chunk.cost(),
-                before.sharedCost + shared));
+                before.overdraft + overdrawn));
         cost += chunk.cost();
-        sharedCost += shared;
+        overdraft += overdrawn;
         count(cost);
     }
 
@@ -61,7 +61,7 @@ final class Flight {
             Sent sent = packets.remove();
             sentMillis = sent.millis;
             cost -= sent.cost;
-            sharedCost -= sent.sharedCost;
+            overdraft -= sent.overdraft;
         }
         count(cost);
         return sentMillis;

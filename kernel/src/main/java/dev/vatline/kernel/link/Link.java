@@ -1,5 +1,6 @@
 package dev.vatline.kernel.link;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.flow.Grants;
@@ -122,6 +123,10 @@ final class Link {
         }
     }
 
+    void seal(Encoder encoder, long nowMillis) {
+        outbox.seal(encoder, flight.cost(), windowBytes, nowMillis);
+    }
+
     /** Puts out what is due. The outbox must have been sealed. */
     void transmit(long nowMillis, List<Output> outputs) {
         if (probeMillis <= nowMillis) {
@@ -203,7 +208,7 @@ final class Link {
             long queue = isInTurn ? outbox.unsent.next() : SendQueue.SHARED;
             Chunk chunk = outbox.takeChunk(queue, isInTurn);
             chunks.add(chunk);
-            flight.add(lastSent + 1, nowMillis, chunk, queue == SendQueue.SHARED);
+            flight.add(lastSent + 1, nowMillis, chunk, !hasRoom());
             if (queue != SendQueue.SHARED) {
                 pacer.sent(chunk.cost(), nowMillis);
             }
@@ -216,11 +221,11 @@ final class Link {
         return !outbox.unsent.isEmpty() && hasRoom() && pacer.isReady(nowMillis);
     }
 
-    /** Light flows keep the allowance while heavy ones fill the window, or they would wait for a round trip. */
+    /** Light flows may overdraw by one allowance while heavy ones wait for the window, or they would wait for a round trip. */
     private boolean maySendShared() {
-        boolean isBesideHeavy = outbox.unsent.hasOwn() || flight.cost() > flight.sharedCost();
+
         return outbox.unsent.hasShared()
-                && (hasRoom() || (isBesideHeavy && flight.sharedCost() < grants.allowanceBytes()));
+                && (hasRoom() || (outbox.unsent.hasOwn() && flight.overdraft() < grants.allowanceBytes()));
     }
 
     private boolean hasRoom() {

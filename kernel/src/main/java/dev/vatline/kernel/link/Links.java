@@ -188,7 +188,7 @@ public final class Links {
             touch(waiting.first());
         }
         for (Link link : touched) {
-            link.outbox.seal(encoder);
+            link.seal(encoder, nowMillis);
             if (!link.outbox.marks().equals(storedMarks(link.peer))) {
                 marks.put(link.peer, 0, link.outbox.marks());
             }

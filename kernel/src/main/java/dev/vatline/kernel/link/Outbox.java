@@ -82,8 +82,11 @@ final class Outbox {
     }
 
     /** Stores the frames that were posted since the last seal. A bundle holds frames of only one queue. */
-    void seal(Encoder out) {
-        unsent.expect(unsealed);
+    void seal(Encoder out, long flyingCost, long windowBytes, long nowMillis) {
+        if (unsealed.isEmpty()) {
+            return;
+        }
+        unsent.expect(unsealed, flyingCost, windowBytes, nowMillis);
         long first = sealed() + 1;
         int frames = 0;
         long queue = SendQueue.SHARED;

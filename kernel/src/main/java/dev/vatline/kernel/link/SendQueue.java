@@ -1,6 +1,7 @@
 package dev.vatline.kernel.link;
 
 import dev.vatline.kernel.flow.FairQueue;
+import dev.vatline.kernel.flow.Grants;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which one link's bundles leave. Light flows share one queue, in the order of their positions. A flow that
- * has added more than a quantum since the link was last clear gets a queue of its own, and the queues take turns. That is
+ * has added more than a quantum of late gets a queue of its own if it has to wait, and the queues take turns. That is
  * safe because order comes from fences, and not from links. Nothing here is stored.
  */
 final class SendQueue {
@@ -52,6 +53,8 @@ final class SendQueue {
 
     private long cost;
     private int runs;
+    private long countedSinceMillis;
+    private boolean mustWait;
 
     SendQueue(long quantum) {
         this.quantum = quantum;
@@ -71,25 +74,39 @@ final class SendQueue {
         return queue != null && queue.cost > quantum;
     }
 
-    /** Notes the frames of a batch, before they are given their queues. */
-    void expect(List<Envelope> envelopes) {
-        if (isEmpty()) {
-            addedByFlow.clear();
-            long batchCost = 0;
-            for (Envelope envelope : envelopes) {
-                batchCost += envelope.roughCost();
-            }
-            if (batchCost <= quantum) {
-                return;
-            }
-        }
+    /**
+     * Notes the frames of a batch, before they are given their queues.
+     *
+     * @param flyingCost what the link has on its way
+     * @param windowBytes what it may have
+     */
+    void expect(List<Envelope> envelopes, long flyingCost, long windowBytes, long nowMillis) {
+        long batchCost = 0;
         for (Envelope envelope : envelopes) {
-            addedByFlow.merge(envelope.flow(), envelope.roughCost(), Long::sum);
+            batchCost += envelope.roughCost();
+        }
+        boolean isQuiet = isEmpty() && flyingCost + batchCost <= quantum;
+        if (isQuiet || nowMillis - countedSinceMillis >= Grants.LAPSE_MILLIS) {
+            if (!addedByFlow.isEmpty()) {
+                addedByFlow.keySet().retainAll(own.keySet());
+            }
+            countedSinceMillis = nowMillis;
+        }
+        mustWait = !isEmpty() || flyingCost + batchCost > windowBytes;
+        long runCost = 0;
+        for (int i = 0; !isQuiet && i < envelopes.size(); i++) {
+            long flow = envelopes.get(i).flow();
+            runCost += envelopes.get(i).roughCost();
+            if (i + 1 == envelopes.size() || envelopes.get(i + 1).flow() != flow) {
+                addedByFlow.merge(flow, runCost, Long::sum);
+                mustWait |= runCost > quantum;
+                runCost = 0;
+            }
         }
     }
 
     long queueOf(long flow) {
-        boolean isHeavy = !addedByFlow.isEmpty() && addedByFlow.getOrDefault(flow, 0L) > quantum;
+        boolean isHeavy = mustWait && addedByFlow.getOrDefault(flow, 0L) > quantum;
         return isHeavy && runs < MOST_RUNS ? flow : SHARED;
     }
 
