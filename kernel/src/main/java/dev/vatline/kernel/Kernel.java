@@ -46,7 +46,7 @@ public interface Kernel {
     void clientDisconnected(long connection);
 
     /** Does about {@code budget} turns and other small steps, and returns whether more are ready.
-     * It stops early when the batch is full, and then does no more until it is sealed. A backlog that its
+     * It stops early when the batch is full, and then does no more until it is sealed. Heavy work that its
      * {@link Pressure} does not admit is not ready.
      */
     boolean work(int budget);
@@ -59,6 +59,9 @@ public interface Kernel {
 
     /** Whether so much has changed that no more work is done until the next seal. */
     boolean isBatchFull();
+
+    /** Whether some link that is moving has more than it can soon deliver. */
+    boolean isLinkBehind();
 
     /** Writes every change to the rows, and returns the packets that may leave once those have committed. */
     List<Output> seal();

@@ -6,7 +6,6 @@ import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
-import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Agenda;
@@ -22,7 +21,6 @@ import dev.vatline.kernel.vat.Hosting;
 import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** The kernel: takes the agenda's tasks in turn, and decides when what they did is worth a commit. */
 final class Machine implements Kernel {
@@ -39,7 +37,7 @@ final class Machine implements Kernel {
     private final Protocol protocol;
 
     private Pressure pressure = Pressure.NONE;
-    private final LongSupplier clock = () -> pressure.nanos();
+
     private boolean hasStarted;
     private long steadyMillis;
     private long aheadSinceMillis;
@@ -117,27 +115,22 @@ final class Machine implements Kernel {
         for (int rung = 0; rung < STEP_ALARMS && alarms.dueMillis() <= store.timeMillis(); rung++) {
             Alarms.Alarm alarm = alarms.takeFirst();
             agenda.workFor(alarm.vat());
-            hosting.scheduler.ring(alarm, new Slice(store, clock));
+            hosting.scheduler.ring(alarm, new Slice(store, pressure));
             protocol.router.endStep();
         }
         for (int steps = 0; steps < budget && !store.isBatchFull(); ) {
-            Agenda.Task task = agenda.take(pressure.admitsBacklog());
+            Agenda.Task task = agenda.take(pressure.admitsHeavyWork());
             if (task == null) {
                 break;
             }
-            Slice slice = new Slice(store, clock);
+            Slice slice = new Slice(store, pressure);
             steps += run(task, budget - steps, slice);
-            long costNanos = slice.costNanos();
-            boolean isHeavy = costNanos >= Costs.QUANTUM_NANOS && slice.isHeavy();
-            agenda.finish(costNanos, isHeavy);
-            if (isHeavy) {
-                pressure.didHeavyWork(costNanos);
-            }
+            pressure.didHeavyWork(agenda.finish(slice));
             if (pressure.isLate()) {
                 break;
             }
         }
-        return agenda.hasTask(pressure.admitsBacklog()) || alarms.dueMillis() <= store.timeMillis();
+        return agenda.hasTask(pressure.admitsHeavyWork()) || alarms.dueMillis() <= store.timeMillis();
     }
 
     @Override
@@ -158,6 +151,11 @@ final class Machine implements Kernel {
         return Math.min(lazySealMillis, protocol.links.dueMillis()) <= steadyMillis
                 || hosting.clients.dueMillis() <= store.timeMillis()
                 || store.isBatchFull();
+    }
+
+    @Override
+    public boolean isLinkBehind() {
+        return protocol.links.isAnyBehind();
     }
 
     @Override

@@ -14,12 +14,12 @@ public interface Pressure {
         return false;
     }
 
-    /** Whether flows that have spent their quantum may go on now. The others always may. */
-    default boolean admitsBacklog() {
+    /** Whether flows whose last slice was heavy may go on now. The others always may. */
+    default boolean admitsHeavyWork() {
         return true;
     }
 
-    /** Hears of each task that turned out to be heavy. */
+    /** Hears of each task's cost, which is zero unless it turned out to be heavy. */
     default void didHeavyWork(long costNanos) {}
 
     /** What has been put out for one client, and is waiting for its socket. */

@@ -17,7 +17,7 @@ class FairQueueTest {
     void backloggedFlowsGetEqualSharesWhateverTheSizeOfTheirPieces() {
         long[] pieces = {7, 300, 2_500, 40_000};
         long[] got = new long[pieces.length];
-        LongStream.range(0, pieces.length).forEach(queue::wake);
+        LongStream.range(0, pieces.length).forEach(queue::wakeBehind);
 
         for (long total = 0; total < 20_000_000; ) {
             int flow = (int) queue.next(true);
@@ -41,7 +41,7 @@ class FairQueueTest {
                 queue.next(true);
                 queue.served(random.nextLong(QUANTUM, 2 * QUANTUM), true);
             }
-            queue.wake(0);
+            queue.wake(0, 0);
             assertThat(queue.next(false)).isZero();
             queue.served(QUANTUM / 20, false);
         }
@@ -53,7 +53,7 @@ class FairQueueTest {
         int backlogTurns = 0;
 
         for (int piece = 0; piece < 1_000; piece++) {
-            queue.wake(0);
+            queue.wake(0, 0);
             boolean isBacklog = queue.next(true) == 1;
             queue.served(QUANTUM / 10, isBacklog);
             backlogTurns += isBacklog ? 1 : 0;
@@ -63,17 +63,31 @@ class FairQueueTest {
     }
 
     @Test
+    void aPauseIsNotHeldAgainstAFlowButSlowTurnsAre() {
+        queue.wakeBehind(1);
+        for (boolean isSecond : new boolean[] {false, true}) {
+            queue.wake(0, 0);
+            assertThat(queue.next(true)).isZero();
+            assertThat(queue.worked(50_000_000, 0, false) > 0).isEqualTo(isSecond);
+        }
+
+        queue.wake(0, 0);
+        assertThat(queue.next(true)).isOne();
+    }
+
+    @Test
     void heavyWorkSendsTheFlowsWithTheSameWakerBehindAndNoOthers() {
         LongStream.rangeClosed(1, 100).forEach(id -> queue.wake(id, 500));
         queue.wake(200, 501);
 
-        assertThat(queue.next(false)).isOne();
-        queue.served(10 * QUANTUM, false);
-        queue.sendSiblingsBehind(1);
+        for (long id = 1; id <= 2; id++) {
+            assertThat(queue.next(false)).isEqualTo(id);
+            assertThat(queue.worked(0, 1 << 20, false)).isPositive();
+        }
 
         assertThat(queue.next(false)).isEqualTo(200);
         queue.served(1, false);
         assertThat(queue.hasFlow(false)).isFalse();
-        assertThat(queue.next(true)).isEqualTo(2);
+        assertThat(queue.next(true)).isEqualTo(3);
     }
 }

@@ -4,11 +4,12 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which flow goes next: deficit round robin, with newly active flows first, as in fq_codel. A flow earns an equal part
- * of all that is served, and can save one quantum. One that spends less than it earns never waits for a round, however many others have a backlog.
+ * of all that is served, and can save one quantum. One that spends less than it earns never waits for a round, however many
+ * others have a backlog. Flows whose last piece of work was heavy can be made to rest while the others go on.
  */
 public final class FairQueue {
     public static final long NONE = -1;
@@ -24,7 +25,8 @@ public final class FairQueue {
         long deficit;
         long earnedUntil;
         long waker;
-        boolean hasOverrun;
+        boolean wasSlow;
+        boolean isHeavy;
         boolean isActive;
 
         Flow(long id, long deficit) {
@@ -37,21 +39,23 @@ public final class FairQueue {
     private final Map<Long, Flow> flows = new HashMap<>();
     private final Deque<Flow> fresh = new ArrayDeque<>();
     private final Deque<Flow> backlogged = new ArrayDeque<>();
+
+    /** Heavy flows whose turn came while they were not admitted. They go first when they are. */
+    private final Deque<Flow> resting = new ArrayDeque<>();
+
     private Deque<Flow> serving = fresh;
 
     /** What a flow would have had by now, if it had always been active. */
     private long fairShare;
 
+    /** The flow of the last slice, if that was heavy. */
+    private @Nullable Flow lastHeavy;
+
     public FairQueue(long quantum) {
         this.quantum = quantum;
     }
 
-    /** Says that a flow has work. It goes ahead of the round, unless it has spent its quantum. */
-    public void wake(long id) {
-        wake(id, id);
-    }
-
-    /** As {@link #wake(long)}, for work that another flow has caused. */
+    /** Says that a flow has work, which {@code waker} has caused. It goes ahead of the round, unless it has overspent. */
     public void wake(long id, long waker) {
         activate(id, waker, true);
     }
@@ -61,55 +65,71 @@ public final class FairQueue {
         activate(id, id, false);
     }
 
-    public boolean hasFlow(boolean admitsBacklog) {
-        return !fresh.isEmpty() || (admitsBacklog && !backlogged.isEmpty());
+    public boolean hasFlow(boolean admitsHeavy) {
+        return next(admitsHeavy) != NONE;
     }
 
-    /** The flow to serve, or {@link #NONE}. {@link #served} must follow. */
-    public long next(boolean admitsBacklog) {
-        if (!hasFlow(admitsBacklog)) {
-            return NONE;
+    /** The flow to serve, or {@link #NONE}. */
+    public long next(boolean admitsHeavy) {
+        serving = !fresh.isEmpty() ? fresh : admitsHeavy && !resting.isEmpty() ? resting : backlogged;
+        for (Flow flow = serving.peek(); flow != null; flow = serving.peek()) {
+            if (flow.deficit <= 0) {
+                flow.deficit += quantum;
+                backlogged.add(serving.remove());
+            } else if (flow.isHeavy && !admitsHeavy) {
+                resting.add(serving.remove());
+            } else {
+                return flow.id;
+            }
         }
-        serving = fresh.isEmpty() ? backlogged : fresh;
-        while (serving.element().deficit <= 0) {
-            Flow spent = backlogged.remove();
-            spent.deficit += quantum;
-            backlogged.add(spent);
-        }
-        return serving.element().id;
+        return NONE;
     }
 
     /** Charges the flow that {@link #next} named. */
     public void served(long cost, boolean hasMore) {
-        Flow flow = Objects.requireNonNull(serving.peek());
+        Flow flow = serving.element();
         flow.deficit = Math.max(flow.deficit - cost, -MOST_QUANTA_OWED * quantum);
-        flow.hasOverrun = cost >= quantum;
         flow.earnedUntil = fairShare;
-        fairShare += cost / (fresh.size() + backlogged.size());
+        fairShare += cost / activeFlows();
         if (!hasMore) {
             serving.remove().isActive = false;
-
-        } else if (flow.deficit <= 0 && !fresh.isEmpty() && fresh.element().equals(flow)) {
-            backlogged.add(fresh.remove());
+        } else if (flow.deficit <= 0 && !serving.equals(backlogged)) {
+            backlogged.add(serving.remove());
         }
     }
 
     /**
-     * Follows heavy work by a flow. The flows that the same one has woken lose their place ahead of the round. Otherwise one
-     * caller could start a hundred heavy turns, each of which would go first.
+     * As {@link #served}, for work on the processor. One slow slice may have been a pause of the whole process, so its time
+     * counts only if the slice before it was slow too. Returns the cost of the work if it was heavy, or else zero.
      */
-    public void sendSiblingsBehind(long id) {
-        Flow heavy = flows.get(id);
-        for (int left = fresh.size(); heavy != null && left > 0; left--) {
+    public long worked(long elapsedNanos, long handledBytes, boolean hasMore) {
+        Flow flow = serving.element();
+        boolean isSlow = elapsedNanos >= quantum;
+        long nanos = isSlow && !flow.wasSlow ? quantum / 4 : elapsedNanos;
+        long cost = Costs.nanos(nanos, handledBytes);
+        flow.wasSlow = isSlow;
+        flow.isHeavy = Costs.isHeavy(nanos, handledBytes);
+        served(cost, hasMore);
+        if (flow.isHeavy && lastHeavy != null && !lastHeavy.equals(flow) && lastHeavy.waker == flow.waker) {
+            sendSiblingsBehind(flow);
+        }
+        lastHeavy = flow.isHeavy ? flow : null;
+        return flow.isHeavy ? cost : 0;
+    }
+
+    /** Follows heavy work by two flows that the same one woke. Otherwise one caller could start a hundred heavy turns in as many vats, and each would go ahead of the round. */
+    private void sendSiblingsBehind(Flow heavy) {
+        for (int left = fresh.size(); left > 0; left--) {
             Flow flow = fresh.remove();
-            (flow.waker == heavy.waker ? backlogged : fresh).add(flow);
+            flow.isHeavy = flow.waker == heavy.waker;
+            (flow.isHeavy ? backlogged : fresh).add(flow);
         }
     }
 
     private void activate(long id, long waker, boolean mayGoAhead) {
         Flow flow = flows.get(id);
         if (flow == null) {
-            if (flows.size() > REMEMBERED_FLOWS + 2 * (fresh.size() + backlogged.size())) {
+            if (flows.size() > REMEMBERED_FLOWS + 2 * activeFlows()) {
                 flows.values().removeIf(idle -> !idle.isActive);
             }
             flow = new Flow(id, quantum);
@@ -118,10 +138,12 @@ public final class FairQueue {
         if (!flow.isActive) {
             flow.isActive = true;
             flow.waker = waker;
-            if (!flow.hasOverrun) {
-                flow.deficit = Math.min(quantum, flow.deficit + fairShare - flow.earnedUntil);
-            }
-            (mayGoAhead && flow.deficit > 0 ? fresh : backlogged).add(flow);
+            flow.deficit = Math.min(quantum, flow.deficit + fairShare - flow.earnedUntil);
+            (mayGoAhead && flow.deficit > 0 && !flow.isHeavy ? fresh : backlogged).add(flow);
         }
+    }
+
+    private int activeFlows() {
+        return fresh.size() + backlogged.size() + resting.size();
     }
 }

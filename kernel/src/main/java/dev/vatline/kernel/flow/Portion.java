@@ -1,18 +1,23 @@
 package dev.vatline.kernel.flow;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
 /**
  * Lets heavy work into a kernel one portion for each commit. A small call needs several rounds of the loop and a sync in
  * each kernel that it passes, and would otherwise find megabytes, or a slow turn, ahead of it every time.
  *
- * <p>When a portion is spent, flows with a backlog rest for one step, and then until all that was sealed by the end of
+ * <p>When a portion is spent, heavy flows rest for one step, and then until all that was sealed by the end of
  * that step has committed.
  */
 public final class Portion {
     /** A portion's size, in {@link Costs}. The rest after one is no longer than it cost, however slow the disk. */
     public static final long NANOS = 2_000_000;
 
-    /** Heavy work is slowed by a log that others keep busy, and never stopped. */
+    /** Heavy work is slowed to an eighth of its pace or less by a log or a link that is behind, and never stopped. */
     private static final long STRAINED_REST_NANOS = 100_000_000;
+
+    private static final int STRAINED_SLOWDOWN = 8;
 
     private enum Phase {
         OPEN,
@@ -28,11 +33,13 @@ public final class Portion {
     private int committingBatches;
     private int awaitedBatches;
 
-    /** @param isStrained whether the log or the checkpoint is falling behind */
-    public boolean hasRoom(long nowNanos, boolean isStrained) {
-        long restNanos = Math.max(isStrained ? STRAINED_REST_NANOS : 0, awaitedBatches > 0 ? sealedCostNanos : 0);
-        if (phase == Phase.COMMITTING && nowNanos - sealedNanos >= restNanos) {
-            phase = Phase.OPEN;
+    /** @param isStrained whether the log, the checkpoint or a link is falling behind */
+    public boolean hasRoom(LongSupplier nanos, BooleanSupplier isStrained) {
+        if (phase == Phase.COMMITTING) {
+            long restNanos = isStrained.getAsBoolean()
+                    ? Math.max(STRAINED_REST_NANOS, STRAINED_SLOWDOWN * sealedCostNanos)
+                    : awaitedBatches > 0 ? sealedCostNanos : 0;
+            phase = nanos.getAsLong() - sealedNanos >= restNanos ? Phase.OPEN : phase;
         }
         return phase == Phase.OPEN && !isSpent();
     }

@@ -213,11 +213,14 @@ public final class Links {
 
     /** Whether that is so for any kernel. */
     public boolean isBehind(long flow) {
-        if (backlogged.isEmpty()) {
-            return false;
+        return isAnyBehind() && backlogged.stream().anyMatch(link -> isBehind(flow, link));
+    }
+
+    public boolean isAnyBehind() {
+        if (!backlogged.isEmpty()) {
+            backlogged.removeIf(link -> !link.isBacklogged(nowMillis));
         }
-        backlogged.removeIf(link -> !link.isBacklogged(nowMillis));
-        return backlogged.stream().anyMatch(link -> isBehind(flow, link));
+        return !backlogged.isEmpty();
     }
 
     /** The size of the sealed frames that a kernel has not acknowledged. */

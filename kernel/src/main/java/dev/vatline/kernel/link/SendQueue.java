@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which one link's bundles leave. Light flows share one queue, in the order of their positions. A flow that
- * has added more than a quantum of late gets a queue of its own if it has to wait, and the queues take turns. That is
+ * has added much in the last second gets a queue of its own if it has to wait, and the queues take turns. That is
  * safe because order comes from fences, and not from links. Nothing here is stored.
  */
 final class SendQueue {
@@ -106,7 +106,7 @@ final class SendQueue {
     }
 
     long queueOf(long flow) {
-        boolean isHeavy = mustWait && addedByFlow.getOrDefault(flow, 0L) > quantum;
+        boolean isHeavy = mustWait && addedByFlow.getOrDefault(flow, 0L) > quantum / 4;
         return isHeavy && runs < MOST_RUNS ? flow : SHARED;
     }
 
@@ -193,7 +193,7 @@ final class SendQueue {
         if (!own.isEmpty()) {
             turns = Objects.requireNonNullElseGet(turns, () -> new FairQueue(quantum));
             if (!shared.runs.isEmpty()) {
-                turns.wake(SHARED);
+                turns.wake(SHARED, SHARED);
             }
             turns.wakeBehind(id);
         }

@@ -43,7 +43,7 @@ public final class Agenda {
                 (task, out) -> out.choice(task.kind).name(task.subject),
                 in -> new Task(in.choice(Kind.values()), in.name()));
         tasks = new Queues<>(table);
-        spans.allKeys().forEach(key -> flows.wake(key.major()));
+        spans.allKeys().forEach(key -> flows.wake(key.major(), key.major()));
     }
 
     /** Whose work is being done. */
@@ -69,14 +69,13 @@ public final class Agenda {
         return table.size();
     }
 
-    /** @param admitsBacklog false to count only flows that have not spent their quantum */
-    public boolean hasTask(boolean admitsBacklog) {
-        return flows.hasFlow(admitsBacklog);
+    public boolean hasTask(boolean admitsHeavyWork) {
+        return flows.hasFlow(admitsHeavyWork);
     }
 
     /** The next task, or null. {@link #finish} must follow it. */
-    public @Nullable Task take(boolean admitsBacklog) {
-        takenFlow = flows.next(admitsBacklog);
+    public @Nullable Task take(boolean admitsHeavyWork) {
+        takenFlow = flows.next(admitsHeavyWork);
         if (takenFlow == FairQueue.NONE) {
             return null;
         }
@@ -84,14 +83,12 @@ public final class Agenda {
         return tasks.pop(flow, Objects.requireNonNull(spans.edit(flow, 0)));
     }
 
-    public void finish(long costNanos, boolean wasHeavy) {
+    /** Charges the task's flow. Returns the cost if the work was heavy, or else zero. */
+    public long finish(Slice slice) {
         boolean hasMore = !Objects.requireNonNull(spans.peek(takenFlow, 0)).isEmpty();
         if (!hasMore) {
             spans.remove(takenFlow, 0);
         }
-        flows.served(costNanos, hasMore);
-        if (wasHeavy) {
-            flows.sendSiblingsBehind(takenFlow);
-        }
+        return flows.worked(slice.elapsedNanos(), slice.bytes(), hasMore);
     }
 }

@@ -1,37 +1,33 @@
 package dev.vatline.kernel.store;
 
+import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.flow.Costs;
-import java.util.function.LongSupplier;
 
 /** Measures one task's run, by its time and by the rows and bytes that it handles. */
 public final class Slice {
     private final Store store;
-    private final LongSupplier clock;
+    private final Pressure pressure;
     private final long startEffort;
     private final long startNanos;
 
-    public Slice(Store store, LongSupplier nanos) {
+    public Slice(Store store, Pressure pressure) {
         this.store = store;
-        clock = nanos;
+        this.pressure = pressure;
         startEffort = store.effort();
-        startNanos = nanos.getAsLong();
+        startNanos = pressure.nanos();
     }
 
-    public long costNanos() {
-        return Costs.nanos(clock.getAsLong() - startNanos, bytes());
+    long elapsedNanos() {
+        return pressure.nanos() - startNanos;
     }
 
     /** Whether others should have a turn, after this many steps. */
     public boolean isOver(int steps) {
-        return steps >= Costs.SLICE_STEPS || costNanos() >= Costs.QUANTUM_NANOS;
-    }
-
-    public boolean isHeavy() {
-        return Costs.isHeavy(clock.getAsLong() - startNanos, bytes());
+        return steps >= Costs.SLICE_STEPS || Costs.nanos(elapsedNanos(), bytes()) >= Costs.QUANTUM_NANOS;
     }
 
     /** Each changed row counts as one of the usual size. */
-    private long bytes() {
+    long bytes() {
         return (store.effort() - startEffort) * Table.USUAL_ROW_BYTES;
     }
 }

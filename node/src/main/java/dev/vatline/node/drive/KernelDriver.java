@@ -7,7 +7,6 @@ import dev.vatline.kernel.Output;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.flow.Gathering;
-import dev.vatline.kernel.flow.Portion;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.store.View;
 import dev.vatline.node.clock.ClusterTime;
@@ -36,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * sealed at once, and batches grow by themselves under load.
  */
 public final class KernelDriver {
-    /** Turns in one step. The loop's other kernels and sockets get their turn between steps. */
-    private static final int STEP_BUDGET = 512;
+    /** The most turns in one step, which time usually ends sooner. The loop's other kernels and sockets get their turn between steps. */
+    private static final int STEP_BUDGET = 4096;
 
     private static final long BACKLOG_POLL_NANOS = 10_000_000;
 
@@ -83,7 +82,7 @@ public final class KernelDriver {
     private final Outlet outlet;
     private final Recorder recorder;
     private final LoopPressure pressure;
-    private final Portion clientPortion = new Portion();
+
     private final Gathering gathering = new Gathering();
     private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final Set<Long> heldBack = new LinkedHashSet<>();
@@ -115,7 +114,7 @@ public final class KernelDriver {
         this.time = time;
         this.outlet = outlet;
         this.recorder = recorder;
-        pressure = new LoopPressure(loop, leadership, clients);
+        pressure = new LoopPressure(loop, leadership, kernel, clients);
 
         kernel.observe(recorder);
         kernel.heed(pressure);
@@ -153,7 +152,7 @@ public final class KernelDriver {
 
     /** Whether a client's large packet can be taken now, and not keep small ones waiting for long. */
     public boolean hasRoomForBulk() {
-        return clientPortion.hasRoom(loop.steadyNanos(), leadership.isStrained()) && hasRoom();
+        return pressure.admitsLargePacket() && hasRoom();
     }
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
@@ -177,7 +176,7 @@ public final class KernelDriver {
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receiveFromClient(long connection, byte[] packet) {
         boolean isBulk = packet.length > SMALL_PACKET_BYTES;
-        clientPortion.spend(isBulk ? Costs.nanos(0, packet.length) : 0);
+        pressure.clientPortion.spend(isBulk ? Costs.nanos(0, packet.length) : 0);
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
         Client client = (isBulk ? hasRoomForBulk() : hasRoom()) ? null : clients.get(connection);
         if (client != null && heldBack.add(connection)) {
@@ -303,7 +302,8 @@ public final class KernelDriver {
         kernel.setTime(time.nowMillis(loop), loop.steadyMillis());
         pressure.timer.start(loop.steadyNanos());
         boolean hasMoreWork = kernel.work(STEP_BUDGET);
-        boolean isFull = pressure.portion.isSpent() || clientPortion.isSpent() || !hasRoom() || kernel.isBatchFull();
+        boolean isFull =
+                pressure.portion.isSpent() || pressure.clientPortion.isSpent() || !hasRoom() || kernel.isBatchFull();
         if (isFull || kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty()) {
             long gatherNanos = gathering.remainingNanos(loop.steadyNanos());
             isWaitingForLog = gatherNanos > 0 && !isFull;
@@ -314,7 +314,7 @@ public final class KernelDriver {
             }
         }
         hasMoreWork |= pressure.portion.stepEnded();
-        hasMoreWork |= clientPortion.stepEnded();
+        hasMoreWork |= pressure.clientPortion.stepEnded();
         hasMoreWork |= !heldBack.isEmpty() && hasRoomForBulk() && resumeClients();
         if (hasMoreWork) {
             queueStep();
@@ -343,8 +343,7 @@ public final class KernelDriver {
         }
         List<Runnable> then = waiting;
         unsealedBytes = 0;
-        pressure.portion.sealed(loop.steadyNanos());
-        clientPortion.sealed(loop.steadyNanos());
+
         gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs.size());
         Runnable record = recorder.seal();
         Runnable committed = () -> {
@@ -374,7 +373,7 @@ public final class KernelDriver {
     private void release(List<Output> outputs, List<Runnable> then) {
         gathering.committed();
         isWaitingForLog |= pressure.portion.committed();
-        isWaitingForLog |= clientPortion.committed();
+        isWaitingForLog |= pressure.clientPortion.committed();
         if (isStopped) {
             return;
         }

@@ -1,5 +1,6 @@
 package dev.vatline.node.drive;
 
+import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.flow.Portion;
@@ -10,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** A driver's measure of its step's time, of its log's strain, and of the bytes on their way to its clients. */
 final class LoopPressure implements Pressure {
@@ -18,8 +21,12 @@ final class LoopPressure implements Pressure {
 
     final StepTimer timer = new StepTimer();
     final Portion portion = new Portion();
-    private final Loop loop;
-    private final Leadership leadership;
+
+    /** For clients' large packets. */
+    final Portion clientPortion = new Portion();
+
+    private final LongSupplier clock;
+    private final BooleanSupplier isStrained;
     private final Map<Long, KernelDriver.Client> clients;
 
     /** A client that has been disconnected stays here until its backlog is gone. */
@@ -27,13 +34,19 @@ final class LoopPressure implements Pressure {
 
     private long committingBytes;
 
-    LoopPressure(Loop loop, Leadership leadership, Map<Long, KernelDriver.Client> clients) {
-        this.loop = loop;
-        this.leadership = leadership;
+    LoopPressure(Loop loop, Leadership leadership, Kernel kernel, Map<Long, KernelDriver.Client> clients) {
+        clock = loop::steadyNanos;
+        isStrained = () -> leadership.isStrained() || kernel.isLinkBehind();
         this.clients = clients;
     }
 
+    boolean admitsLargePacket() {
+        return clientPortion.hasRoom(clock, isStrained);
+    }
+
     void sealed(List<Output> outputs) {
+        portion.sealed(nanos());
+        clientPortion.sealed(nanos());
         for (Output output : outputs) {
             committingBytes += output instanceof Output.ForClient packet ? packet.packet().length : 0;
         }
@@ -52,7 +65,7 @@ final class LoopPressure implements Pressure {
 
     @Override
     public long nanos() {
-        return loop.steadyNanos();
+        return clock.getAsLong();
     }
 
     @Override
@@ -61,8 +74,8 @@ final class LoopPressure implements Pressure {
     }
 
     @Override
-    public boolean admitsBacklog() {
-        return portion.hasRoom(nanos(), leadership.isStrained());
+    public boolean admitsHeavyWork() {
+        return portion.hasRoom(clock, isStrained);
     }
 
     @Override

@@ -105,7 +105,7 @@ class HeavyWorkTest {
     private void admitNoHeavyWork() {
         works.world.kernel(0).heed(new Pressure() {
             @Override
-            public boolean admitsBacklog() {
+            public boolean admitsHeavyWork() {
                 return false;
             }
         });
