@@ -17,11 +17,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -85,7 +83,10 @@ public final class KernelDriver {
 
     private final Gathering gathering = new Gathering();
     private final Map<Long, Client> clients = new LinkedHashMap<>();
-    private final Set<Long> heldBack = new LinkedHashSet<>();
+
+    /** Clients whose packets wait in their sockets, and whether the last one was large. */
+    private final Map<Long, Boolean> heldBack = new LinkedHashMap<>();
+
     private final Runnable step = this::step;
     private final Deque<Runnable> readers = new ArrayDeque<>();
     private List<Runnable> afterNextSeal = new ArrayList<>();
@@ -145,7 +146,7 @@ public final class KernelDriver {
         return !isStepQueued && !isWaitingForLog && !gathering.isCommitting();
     }
 
-    /** Whether more input can be taken. A link's packet that is not taken is sent again. */
+    /** Whether clients' packets can be taken. Those of links always are, since no seal means no new grants. */
     public boolean hasRoom() {
         return unsealedBytes < MAX_UNSEALED_BYTES;
     }
@@ -179,7 +180,7 @@ public final class KernelDriver {
         pressure.clientPortion.spend(isBulk ? Costs.nanos(0, packet.length) : 0);
         take(packet, _ -> kernel.receiveFromClient(connection, packet));
         Client client = (isBulk ? hasRoomForBulk() : hasRoom()) ? null : clients.get(connection);
-        if (client != null && heldBack.add(connection)) {
+        if (client != null && heldBack.put(connection, isBulk) == null) {
             client.holdBack(true);
         }
     }
@@ -315,7 +316,7 @@ public final class KernelDriver {
         }
         hasMoreWork |= pressure.portion.stepEnded();
         hasMoreWork |= pressure.clientPortion.stepEnded();
-        hasMoreWork |= !heldBack.isEmpty() && hasRoomForBulk() && resumeClients();
+        hasMoreWork |= !heldBack.isEmpty() && hasRoom() && resumeClients();
         if (hasMoreWork) {
             queueStep();
         } else if (!isWaitingForLog) {
@@ -361,7 +362,11 @@ public final class KernelDriver {
 
     /** Lets a few clients go on in each step, or their packets would all come at once. Returns whether more could. */
     private boolean resumeClients() {
-        List<Long> resumed = heldBack.stream().limit(RESUMED_CLIENTS).toList();
+        boolean admitsBulk = hasRoomForBulk();
+        List<Long> resumed = heldBack.keySet().stream()
+                .filter(connection -> admitsBulk || Boolean.FALSE.equals(heldBack.get(connection)))
+                .limit(RESUMED_CLIENTS)
+                .toList();
 
         for (long connection : resumed) {
             heldBack.remove(connection);

@@ -75,11 +75,11 @@ public final class PeerRouter implements Channels.Events {
     }
 
     /** Learns from a packet for a kernel that this loop runs, and returns whether that kernel should have it. */
-    public boolean admit(Sender sender, LinkPacket link, boolean hasRoom) {
+    public boolean admit(Sender sender, LinkPacket link) {
         if (!link.isCopy()) {
             funnels.heard(sender, link);
         }
-        boolean isAdmitted = link.from() < self.map().kernels().size() && hasRoom && copies.take(sender, link);
+        boolean isAdmitted = link.from() < self.map().kernels().size() && copies.take(sender, link);
         if (isAdmitted) {
             routes.heard(link.from(), sender.node(), link.term());
         }

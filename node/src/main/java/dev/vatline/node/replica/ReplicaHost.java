@@ -154,7 +154,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         if (link.from() == link.group()) {
             throw new MalformedException("a packet from a kernel to itself");
         }
-        if (peers.admit(sender, link, running.hasRoom())) {
+        if (peers.admit(sender, link)) {
             capture.meet(link.stamp(), running);
             running.receive(link.from(), link.packet());
         }
