@@ -33,7 +33,7 @@ public final class Portion {
     private int committingBatches;
     private int awaitedBatches;
 
-    /** @param isStrained whether the log, the checkpoint or a link is falling behind */
+    /** Whether heavy work may go on. {@code isStrained} says whether the log, the checkpoint or a link is falling behind. */
     public boolean hasRoom(LongSupplier nanos, BooleanSupplier isStrained) {
         if (phase == Phase.COMMITTING) {
             long restNanos = isStrained.getAsBoolean()

@@ -8,7 +8,7 @@ import dev.vatline.base.Encoder;
  * slowest pace, which is never zero, so the call that would release a flood always gets through.
  *
  * <p>It is the soft limit, until a credit says that its call had to queue for a busy vat. It then closes to what is under
- * way, loses half of each such credit, and widens again with each credit that says no such thing. Calls that are held behind a promise never narrow it.
+ * way, and widens again with each credit that says no such thing. Calls that are held behind a promise never narrow it.
  */
 public final class Window {
     /** What a call costs to hold, beside its messages. */
@@ -84,10 +84,9 @@ public final class Window {
         return isNarrow(nowMillis) ? Math.min(narrowBytes, softBytes) : softBytes;
     }
 
-    /** Follows a credit for a call that had to queue, which was among {@code undeliveredBytes}. */
-    public void narrow(long creditedBytes, long undeliveredBytes, long softBytes, long nowMillis) {
-        narrowBytes = Math.max(
-                sampleBytes(softBytes), Math.min(bytes(softBytes, nowMillis), undeliveredBytes) - creditedBytes / 2);
+    /** Follows a credit for a call that had to queue. */
+    public void narrow(long undeliveredBytes, long softBytes, long nowMillis) {
+        narrowBytes = Math.max(sampleBytes(softBytes), undeliveredBytes - 1);
         narrowUntilMillis = nowMillis + NARROW_MILLIS;
     }
 

@@ -137,8 +137,7 @@ public final class Connections {
         if (row != null) {
             row.undeliveredBytes -= charge.bytes();
             if (isBehind) {
-                row.window.narrow(
-                        charge.bytes(), row.undeliveredBytes + charge.bytes(), caps.softBytes(), store.timeMillis());
+                row.window.narrow(row.undeliveredBytes, caps.softBytes(), store.timeMillis());
             } else {
                 row.window.widen(charge.bytes());
             }

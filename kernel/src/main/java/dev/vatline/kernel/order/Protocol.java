@@ -51,8 +51,8 @@ public final class Protocol {
         places = new Places(store, agenda, alarms, handles, clists, transit, adoption);
         replies = new Replies(store, links, handles, clists, transit, packing, places, unobserved);
         connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
-        Relay relay = new Relay(
-                store, links, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
+        Relay relay =
+                new Relay(store, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay);
         sending = new Sending(store.kernel(), this, relay);
         router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);

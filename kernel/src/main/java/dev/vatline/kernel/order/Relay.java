@@ -11,7 +11,6 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.link.Envelope;
-import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
@@ -38,16 +37,16 @@ public final class Relay {
             Context context) {}
 
     private final Store store;
-    private final Links links;
+
     private final Handles handles;
     private final Transit transit;
     private final Places places;
     private final Replies replies;
     private final Convoys convoys;
 
-    Relay(Store store, Links links, Handles handles, Transit transit, Places places, Replies replies, Convoys convoys) {
+    Relay(Store store, Handles handles, Transit transit, Places places, Replies replies, Convoys convoys) {
         this.store = store;
-        this.links = links;
+
         this.handles = handles;
         this.transit = transit;
         this.places = places;
