@@ -59,8 +59,10 @@ the bytes and comparing would be simpler, but costs a whole read, and `Set.copyO
 
 **A row changed in place** could have been saved at the end of the turn. But the manual said that values are copies, so a program may
 sort one for display or change one and then decide against it, and saving that would be a new silent fault. The turn fails instead.
-`Contents` lists a mutable value's leaves when it is got or put, and again at the end. Encoding it twice was rejected because encoding
-has effects: it exports objects and makes broken promises.
+`Contents` lists what is in a mutable value's collections when it is got or put, and again at the end. Encoding it twice was rejected because encoding
+has effects: it exports objects and makes broken promises. At first any change after a `put` failed too, and that broke one of our own
+benchmarks, which puts a field's list in a row and then adds to the field. Such a collection is the program's own, so the turn now fails
+only if the change is saved nowhere and did not just empty it.
 
 **Strict input needs no flag.** A vat cannot know who sent a message, and a flag on the message would miss resolvers and JavaScript's
 answers. But JSON objects reach the writer as maps, and Java's records as records. Maps are now written with a count and records with
@@ -69,7 +71,16 @@ a break, and a record that is read from a counted map must match exactly. Both w
 **Numbers.** "Never rounded" cannot be literal, or 0.1 would be no `double`. A decimal is accepted if the nearest binary number prints
 as the same digits, so 9007199254740993 and 1e400 are refused, and all that Java, JavaScript or `%.17g` prints is read back.
 
-**Cost,** by `TurnCost` on the first release and on this one, side by side. Median and range of three runs, in nanoseconds, on a machine
-with a load of twice its cores:
+**Cost,** by `TurnCost` on the first release and on this one, side by side. Median and range of five runs, in nanoseconds, on a busy
+machine:
 
-COSTS
+| Turn | First release | Now |
+|---|---|---|
+| Increment | 330 (312 to 458) | 365 (286 to 388) |
+| Send, and save a step | 683 (678 to 720) | 710 (643 to 812) |
+| Refusal, which parking also changed | 380 (350 to 468) | 503 (421 to 602) |
+| Ten records in a field, and a record's row read and put | 2,446 (2,169 to 2,695) | 2,722 (2,467 to 3,431) |
+| The same field, and a row with a list of ten | 2,369 (2,272 to 2,448) | 3,521 (3,077 to 4,172) |
+
+The last is the price of listing a mutable row three times: at its `get`, its `put` and the turn's end. The first version of `RoundTrip`
+told shapes apart with a switch on types, and added about 800 ns to the fourth turn. Testing for the usual shapes first removed most of that.

@@ -12,59 +12,68 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** What was in a value at one moment, to tell whether the program has since changed it in place. */
+/** What was in each collection and array of a value at one moment, to tell which the program has since changed. */
 final class Contents {
-    private final Object value;
-    private final List<@Nullable Object> leaves = new ArrayList<>();
-
-    Contents(Object value) {
-        this.value = value;
-        add(value);
+    /** One collection, map or array, and what was directly in it. */
+    record Container(Object object, List<?> items) {
+        boolean hasChanged() {
+            return !items.equals(itemsOf(object));
+        }
     }
+
+    private Contents() {}
 
     /** Whether what is read as this shape can itself be changed. */
     static boolean isContainer(Shape shape) {
         return shape instanceof ItemsShape || shape instanceof MapShape || shape == Scalar.BYTES || shape == Scalar.ANY;
     }
 
-    boolean hasChanged() {
-        return !leaves.equals(new Contents(value).leaves);
+    /** Adds the containers in a value, at every depth. */
+    static void collect(@Nullable Object value, List<Container> found) {
+        if (value == null || value instanceof String || value instanceof Number) {
+            return;
+        }
+        if (value instanceof Collection
+                || value instanceof Map
+                || value.getClass().isArray()) {
+            List<?> items = itemsOf(value);
+            found.add(new Container(value, items));
+            items.forEach(item -> collect(item, found));
+        } else if (value instanceof Optional<?> optional) {
+            collect(optional.orElse(null), found);
+        } else if (value instanceof Ready.Fulfilled<?> promise) {
+            collect(promise.value(), found);
+        } else if (value instanceof Record) {
+            RecordType type = RecordType.of(value.getClass());
+            for (int i = 0; i < type.names().size(); i++) {
+                collect(type.component(value, i), found);
+            }
+        }
     }
 
-    private void add(@Nullable Object part) {
-        switch (part) {
-            case String _, Number _ -> leaves.add(part);
-            case Collection<?> items -> {
-                leaves.add(items.size());
-                items.forEach(this::add);
-            }
-            case Map<?, ?> map -> {
-                add(map.keySet());
-                add(map.values());
-            }
-            case Optional<?> optional -> add(optional.orElse(null));
-            case Ready.Fulfilled<?> promise -> add(promise.value());
-            case Record record -> {
-                RecordType type = RecordType.of(record.getClass());
-                for (int i = 0; i < type.names().size(); i++) {
-                    add(type.component(record, i));
-                }
-            }
-            case byte[] bytes -> {
-                CRC32C sum = new CRC32C();
-                sum.update(bytes);
-                leaves.add(sum.getValue());
-            }
-            case Object array
-            when array.getClass().isArray() -> {
-                for (int i = 0; i < Array.getLength(array); i++) {
-                    add(Array.get(array, i));
-                }
-            }
-            case null, default -> leaves.add(part);
+    static boolean isEmpty(Object container) {
+        return itemsOf(container).isEmpty();
+    }
+
+    /** A checksum stands for bytes, which can be many. */
+    private static List<?> itemsOf(Object container) {
+        if (container instanceof Collection<?> items) {
+            return new ArrayList<>(items);
+        } else if (container instanceof Map<?, ?> map) {
+            List<@Nullable Object> items = new ArrayList<>(map.keySet());
+            items.addAll(map.values());
+            return items;
+        } else if (container instanceof byte[] bytes) {
+            CRC32C sum = new CRC32C();
+            sum.update(bytes);
+            return List.of(sum.getValue());
         }
+        return IntStream.range(0, Array.getLength(container))
+                .mapToObj(i -> Array.get(container, i))
+                .toList();
     }
 }

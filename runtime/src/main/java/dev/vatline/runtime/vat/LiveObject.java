@@ -6,8 +6,10 @@ import dev.vatline.values.SavedNames;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An object for the length of one turn: the turn's own, or one that it made. */
@@ -94,6 +96,12 @@ final class LiveObject {
             throw ValueException.unsupported("this " + type.type().getSimpleName() + " is already exported as "
                     + exported.type().getSimpleName() + ": another interface needs another object");
         }
+    }
+
+    /** The values of the fields that are saved. */
+    Stream<@Nullable Object> fields() {
+        return Arrays.stream(type.slotsInOrder())
+                .<@Nullable Object>map(slot -> ObjectType.get(slot.field(), instance()));
     }
 
     List<Unknown> unknownFields() {

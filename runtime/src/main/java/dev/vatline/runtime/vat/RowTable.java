@@ -46,9 +46,6 @@ public final class RowTable<K, V> implements Table<K, V> {
     /** By whole key. Empty is a removal. */
     private NavigableMap<byte[], Optional<Value>> changes = NO_CHANGES;
 
-    /** The values that the program has got or put and could still change, by whole key. */
-    private @Nullable Map<byte[], List<Contents>> watched;
-
     /** The rows that were read as records with unknown components, by whole key. */
     private @Nullable Map<byte[], Object> partlyKnown;
 
@@ -94,13 +91,12 @@ public final class RowTable<K, V> implements Table<K, V> {
         });
         RoundTrip.require(key, slot().keys().shape());
         RoundTrip.require(value, slot().values());
-        change(whole, Optional.of(row));
-        watch(whole, value);
+        change(whole, Optional.of(row), value);
     }
 
     @Override
     public void remove(K key) {
-        change(whole(key), Optional.empty());
+        change(whole(key), Optional.empty(), null);
     }
 
     @Override
@@ -159,16 +155,8 @@ public final class RowTable<K, V> implements Table<K, V> {
                 key.length + row.map(Value::sizeBytes).orElse(0)));
     }
 
-    /** Throws if the program changed a value in place and did not put it, since that change would not be saved. */
-    void requireChangesPut() {
-        Objects.requireNonNull(watched).forEach((whole, values) -> {
-            if (values.stream().anyMatch(Contents::hasChanged)) {
-                throw new ValueException(
-                        ValueException.Kind.UNSAVED_CHANGE,
-                        "a value of table " + slot().name() + " was changed after its last get or put, which saves"
-                                + " nothing: put it, use update, or change a copy");
-            }
-        });
+    String name() {
+        return slot().name();
     }
 
     /** Finds the unknown components in the saved rows that this turn replaces or removes. */
@@ -200,16 +188,6 @@ public final class RowTable<K, V> implements Table<K, V> {
         }
     }
 
-    private void watch(byte[] whole, Object value) {
-        if (slot().isMutable()) {
-            if (watched == null) {
-                watched = new TreeMap<>(Arrays::compareUnsigned);
-                scope.watch(this);
-            }
-            watched.computeIfAbsent(whole, _ -> new ArrayList<>(1)).add(new Contents(value));
-        }
-    }
-
     private byte[] whole(K key) {
         return wholeKey(slot(), key, scope, new ArrayList<>());
     }
@@ -221,14 +199,14 @@ public final class RowTable<K, V> implements Table<K, V> {
         return scope.isSaved(owner) ? scope.delivery().row(whole) : null;
     }
 
-    private void change(byte[] whole, Optional<Value> row) {
+    private void change(byte[] whole, Optional<Value> row, @Nullable V value) {
         if (changes.isEmpty()) {
             scope.changed(this, owner);
             changes = new TreeMap<>(Arrays::compareUnsigned);
         }
         changes.put(whole, row);
-        if (watched != null) {
-            watched.remove(whole);
+        if (slot().isMutable()) {
+            scope.copies().put(this, whole, value);
         }
     }
 
@@ -253,7 +231,9 @@ public final class RowTable<K, V> implements Table<K, V> {
             partlyKnown = partlyKnown == null ? new TreeMap<>(Arrays::compareUnsigned) : partlyKnown;
             partlyKnown.put(whole, value);
         }
-        watch(whole, value);
+        if (slot().isMutable()) {
+            scope.copies().got(this, whole, value);
+        }
         return (V) value;
     }
 

@@ -39,7 +39,7 @@ public final class TurnScope implements Scope {
     private final List<RowTable<?, ?>> changedTables = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private String method = "";
-    private List<RowTable<?, ?>> watchedTables = List.of();
+    private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
 
@@ -206,11 +206,11 @@ public final class TurnScope implements Scope {
         changedTables.add(table);
     }
 
-    void watch(RowTable<?, ?> table) {
-        if (watchedTables.isEmpty()) {
-            watchedTables = new ArrayList<>();
+    RowCopies copies() {
+        if (copies == null) {
+            copies = new RowCopies();
         }
-        watchedTables.add(table);
+        return copies;
     }
 
     KeptComponents kept() {
@@ -249,8 +249,8 @@ public final class TurnScope implements Scope {
         if (unfit != null) {
             throw unfit;
         }
-        for (int i = 0; i < watchedTables.size(); i++) {
-            watchedTables.get(i).requireChangesPut();
+        if (copies != null) {
+            copies.requireSaved(() -> objects().flatMap(LiveObject::fields));
         }
         if (doubtful.isPresent() || !kept.isEmpty()) {
             requireNothingLost();
@@ -296,13 +296,17 @@ public final class TurnScope implements Scope {
             return;
         }
         changedTables.forEach(table -> table.scanSaved(losses));
-        Stream.concat(Stream.of(object), made.stream())
+        objects()
                 .filter(saved -> states.containsKey(saved.name()))
                 .forEach(saved ->
                         SavedState.scan(Objects.requireNonNull(states.get(saved.name())), saved.type(), losses::saved));
         if (!losses.isEmpty()) {
             throw unfit(losses.describe());
         }
+    }
+
+    private Stream<LiveObject> objects() {
+        return Stream.concat(Stream.ofNullable(own), made.stream());
     }
 
     private @Nullable LiveObject find(Durable<?> object) {

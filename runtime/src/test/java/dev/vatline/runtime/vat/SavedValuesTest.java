@@ -65,6 +65,7 @@ class SavedValuesTest {
         private final Table<Cents, Basket> baskets = table();
         private final Table<Currency, Long> totals = table();
         private final Map<String, Set<Long>> days = new TreeMap<>();
+        private final List<String> history = new ArrayList<>();
         private Basket basket;
         private Cents cents;
         private Object anything;
@@ -103,6 +104,21 @@ class SavedValuesTest {
                     list.add("b");
                     lists.put("k", list);
                     return Promise.of(lists.get("k").toString());
+                }
+                case "reuse" -> {
+                    List<String> buffer = new ArrayList<>();
+                    for (String item : List.of("x", "y")) {
+                        buffer.add(item);
+                        lists.put(item, buffer);
+                    }
+                    lists.put("before", history);
+                    history.add("z");
+                    List<String> batch = new ArrayList<>(history);
+                    lists.put("batch", batch);
+                    batch.clear();
+                    return Promise.of(lists.read(lists.all(), 9).rows().stream()
+                                    .map(Table.Row::value)
+                                    .toList() + " " + history);
                 }
                 case "changeAfterGet" -> lists.get("k").add("x");
                 case "changeInRecord" -> books.get("k").prices().put("m", 2L);
@@ -171,6 +187,11 @@ class SavedValuesTest {
     void aRowIsChangedByPutOrUpdate() {
         assertThat(bench.ask(store, "run", "getChangePut")).isEqualTo("[a, b]");
         assertThat(bench.ask(store, "run", "update")).isEqualTo("[Row[key=EUR, value=12]] false");
+    }
+
+    @Test
+    void aListThatWasPutCanBeEmptiedOrSavedAgain() {
+        assertThat(bench.ask(store, "run", "reuse")).isEqualTo("[[z], [], [a], [x], [x, y]] [z]");
     }
 
     @Test

@@ -1,0 +1,91 @@
+package dev.vatline.runtime.vat;
+
+import dev.vatline.runtime.vat.Contents.Container;
+import dev.vatline.values.ValueException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The values that one turn has got from tables or put in them, and could still change in place to no effect. */
+final class RowCopies {
+    /** The containers in what was put in one row, and in what was got from it since. */
+    private record Copies(String table, List<Container> put, List<Container> got) {
+        Copies(String table) {
+            this(table, new ArrayList<>(), new ArrayList<>());
+        }
+    }
+
+    /** By table, then by whole key. */
+    private final Map<RowTable<?, ?>, Map<byte[], Copies>> tables = new LinkedHashMap<>();
+
+    void got(RowTable<?, ?> table, byte[] key, Object value) {
+        Contents.collect(
+                value,
+                rowsOf(table)
+                        .computeIfAbsent(key, _ -> new Copies(table.name()))
+                        .got());
+    }
+
+    /** A null value is a removal. Either way, what the row had before no longer matters. */
+    void put(RowTable<?, ?> table, byte[] key, @Nullable Object value) {
+        Copies copies = new Copies(table.name());
+        Contents.collect(value, copies.put());
+        rowsOf(table).put(key, copies);
+    }
+
+    /**
+     * Throws if a value was changed and its row was not. A collection that was put is the program's own, so it may go on
+     * using it: if it empties it, or saves it again in another row or in a field.
+     */
+    void requireSaved(Supplier<Stream<@Nullable Object>> fields) {
+        Set<Object> saved = null;
+        for (Map<byte[], Copies> rows : tables.values()) {
+            for (Copies row : rows.values()) {
+                for (Container container : row.got()) {
+                    if (container.hasChanged()) {
+                        throw unsaved(row, "get");
+                    }
+                }
+                for (Container container : row.put()) {
+                    if (container.hasChanged() && !Contents.isEmpty(container.object())) {
+                        saved = saved == null ? savedAsTheyAre(fields.get()) : saved;
+                        if (!saved.contains(container.object())) {
+                            throw unsaved(row, "put");
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private Set<Object> savedAsTheyAre(Stream<@Nullable Object> fields) {
+        List<Container> containers = new ArrayList<>();
+        fields.forEach(field -> Contents.collect(field, containers));
+        tables.values().forEach(rows -> rows.values().forEach(row -> containers.addAll(row.put())));
+        Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
+        containers.stream()
+                .filter(container -> !container.hasChanged())
+                .forEach(container -> saved.add(container.object()));
+        return saved;
+    }
+
+    private Map<byte[], Copies> rowsOf(RowTable<?, ?> table) {
+        return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
+    }
+
+    private static ValueException unsaved(Copies row, String method) {
+        return new ValueException(
+                ValueException.Kind.UNSAVED_CHANGE,
+                "a value of table " + row.table() + " was changed after its " + method
+                        + ", which saves nothing: put it, use update, or change a copy");
+    }
+}
