@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import java.util.function.Function;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Waiter;
 import dev.vatline.kernel.Census;
@@ -33,7 +34,7 @@ final class Fleet {
     private final NodeStarter starter;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedClient> clients = new ArrayList<>();
-    private final Costs costs;
+    private final Function<String, Costs> costs;
     private int operators;
 
     Fleet(Plan plan, Engine engine, Calendar calendar) {
@@ -61,7 +62,7 @@ final class Fleet {
     }
 
     SimulatedNode addNode(String name, String region) {
-        Host host = network.addHost(name, region, new Peer.Node(name), costs);
+        Host host = network.addHost(name, region, new Peer.Node(name), costs.apply(name));
         SimulatedNode node = new SimulatedNode(host, starter, engine.trace());
         nodes.add(node);
         return node;

@@ -83,7 +83,7 @@ final class NodeStarter {
             Programs programs = calendar.watch(runtime.programs(id, settings));
             Programs timed = programs.runningWith(delivery -> {
                 host.processor()
-                        .compute(plan.costs.turnNanos()
+                        .compute(host.processor().costs().turnNanos()
                                 + plan.turnTimes.apply(delivery).toNanos());
                 return programs.run(delivery);
             });

@@ -38,7 +38,7 @@ public final class Plan {
     Duration slowestSync = Duration.ofMillis(1);
     Duration loadTime = Duration.ofMillis(30);
     Function<Delivery, Duration> turnTimes = _ -> Duration.ZERO;
-    Costs costs = Costs.FREE;
+    Function<String, Costs> costs = _ -> Costs.FREE;
     Instant startTime = Instant.parse("2030-01-01T00:00:00Z");
     Tuning tuning = Tuning.DEFAULT;
     Function<String, LogTuning> logTuning = _ -> LogTuning.DEFAULT;
@@ -116,6 +116,11 @@ public final class Plan {
 
     /** Gives the nodes' machines a finite processor. Without it, packets, handshakes and turns take no time. */
     public Plan costs(Costs value) {
+        return costsByNode(_ -> value);
+    }
+
+    /** The same for each node, by its name. */
+    public Plan costsByNode(Function<String, Costs> value) {
         costs = value;
         return this;
     }

@@ -20,7 +20,7 @@ final class RegionCutCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "Fewer than 600 get slower machines.")
+    @Option(names = "--nodes", paramLabel = "N", description = "With fewer than 600, the hot machines are slower.")
     private int nodes = 600;
 
     @Option(names = "--slowness", paramLabel = "X", description = "How many times as long the machines' work takes.")

@@ -42,6 +42,7 @@ final class HotLoad {
 
     private final World world;
     private final SplittableRandom random;
+    private final double scale;
     private final int perRegion;
     private final List<Client> clients = new ArrayList<>();
     private final List<List<Branch>> branchesByClient = new ArrayList<>();
@@ -49,7 +50,9 @@ final class HotLoad {
     private boolean isStopped;
     private long wrong;
 
-    HotLoad(World world) {
+    /** In a cluster that is {@code scale} times too small, the hot machines' other work is that much less. */
+    HotLoad(World world, double scale) {
+        this.scale = scale;
         this.world = world;
         random = world.random();
         int kernels = world.kernelIds().size();
@@ -90,7 +93,8 @@ final class HotLoad {
         List<Branch> branches = branchesByClient.getFirst();
         for (int step = 0; step < RAMP_SECONDS; step++) {
             for (int kernel = step; kernel < branches.size(); kernel += RAMP_SECONDS) {
-                branches.get(kernel).start(HOT_CALLS_PER_SECOND, OTHER_CALLS_PER_SECOND);
+                double share = sharesHotMachine(kernel) ? 1 / scale : 1;
+                branches.get(kernel).start(share * HOT_CALLS_PER_SECOND, OTHER_CALLS_PER_SECOND / scale);
             }
             world.run(Duration.ofSeconds(1));
         }
@@ -162,8 +166,14 @@ final class HotLoad {
         return region * PARTNERS_PER_REGION + random.nextInt(PARTNERS_PER_REGION);
     }
 
-    /** Any kernel of a region but the hot one. */
+    /** Any kernel of a region that keeps away from the hot machines. */
     private int anyIn(int region) {
-        return random.nextInt(Math.max(1, region * perRegion), (region + 1) * perRegion);
+        int kernel = region * perRegion + random.nextInt(perRegion);
+        return sharesHotMachine(kernel) ? anyIn(region) : kernel;
+    }
+
+    /** A kernel's replicas are on its own node and the next two of its region. */
+    private boolean sharesHotMachine(int kernel) {
+        return kernel < perRegion && (kernel + 2) % perRegion < 5;
     }
 }

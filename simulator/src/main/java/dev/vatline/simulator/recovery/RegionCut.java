@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts the hottest account's region off under load, heals it, and times the recovery. A cluster of fewer than 600 gets
- * slower machines, so that the hot one is just as busy.
+ * Cuts the hottest account's region off under load, heals it, and times the recovery. In a cluster of fewer than 600 the
+ * hot kernel's machines are slower, so that they are just as busy.
  */
 public final class RegionCut {
     private static final int FULL_SIZE = 600;
@@ -69,7 +69,7 @@ public final class RegionCut {
     private RegionCut(Options options, Consumer<String> progress) {
         this.options = options;
         this.progress = progress;
-        double slowness = (double) FULL_SIZE / options.nodes;
+        double scale = (double) FULL_SIZE / options.nodes;
         Crowding.Threshold crowd = Crowding.Threshold.DEFAULT;
         world = World.plan()
                 .seed(options.seed)
@@ -77,11 +77,11 @@ public final class RegionCut {
                 .delays(Duration.ofNanos(500_000), Duration.ofMillis(40))
                 .syncTimes(Duration.ofNanos(200_000), Duration.ofNanos(500_000))
                 .logTuningByNode(name -> HOT_NODES.contains(name) ? LogTuning.DEFAULT : SHORT_LOGS)
-                .costs(Costs.TWO_CORES.slowerBy(slowness * options.slowness))
+                .costsByNode(name -> Costs.TWO_CORES.slowerBy(options.slowness * (HOT_NODES.contains(name) ? scale : 1)))
                 .tuning(Tuning.DEFAULT.with(
-                        new Crowding.Threshold((int) (crowd.packets() / slowness), (int) (crowd.nodes() / slowness))))
+                        new Crowding.Threshold((int) (crowd.packets() / scale), (int) (crowd.nodes() / scale))))
                 .start();
-        load = new HotLoad(world);
+        load = new HotLoad(world, scale);
     }
 
     /** Gives {@code progress} a line for each simulated second. */
