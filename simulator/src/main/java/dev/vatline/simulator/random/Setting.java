@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.simulator.machine.Costs;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
@@ -42,6 +43,7 @@ public record Setting(
     private static final int SLOW_PACE_MILLIS = 700;
 
     private static final long QUICK_TURN_NANOS = 200_000;
+    private static final long STALL_NANOS = 8_000_000_000L;
     private static final long SLOW_TURN_NANOS = 20_000_000;
 
     private static final Caps LOW_SOFT_LIMIT = new Caps(1000, Long.MAX_VALUE, Long.MAX_VALUE, 10_000, 100_000);
@@ -98,6 +100,18 @@ public record Setting(
         return seed % 7 < 2 && !isTimed;
     }
 
+    boolean hasFiniteProcessors() {
+        return (seed % 7 == 1 || seed % 7 == 2) && !isTimed;
+    }
+
+    /** A few stall their loop for longer than an election takes, or than it is excused. */
+    private long longestTurnNanos(SplittableRandom dice) {
+        if (seed % 2 == 0 && dice.nextInt(200) == 0) {
+            return STALL_NANOS;
+        }
+        return dice.nextInt(4) == 0 ? SLOW_TURN_NANOS : QUICK_TURN_NANOS;
+    }
+
     List<String> regionNames() {
         return REGIONS.subList(0, regions);
     }
@@ -121,8 +135,10 @@ public record Setting(
         }
         if (hasSlowTurns()) {
             SplittableRandom times = new SplittableRandom(seed * 41);
-            plan.turnTimes(
-                    _ -> Duration.ofNanos(times.nextLong(times.nextInt(4) == 0 ? SLOW_TURN_NANOS : QUICK_TURN_NANOS)));
+            plan.turnTimes(_ -> Duration.ofNanos(times.nextLong(longestTurnNanos(times))));
+        }
+        if (hasFiniteProcessors()) {
+            plan.costs(Costs.TWO_CORES);
         }
         Tuning tuning = chores.contains(Chore.REBUILD) ? HASTY : Tuning.DEFAULT;
         plan.tuning(!isTimed && seed % 3 == 1 ? tuning.with(Crowding.Threshold.TINY) : tuning);
