@@ -1,6 +1,5 @@
 package dev.vatline.simulator;
 
-import java.util.function.Function;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Waiter;
 import dev.vatline.kernel.Census;
@@ -20,6 +19,7 @@ import dev.vatline.simulator.network.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

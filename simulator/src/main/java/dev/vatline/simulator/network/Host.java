@@ -145,7 +145,7 @@ public final class Host implements Network {
             } else {
                 far.loop.execute(() -> far.queue.add(precedence, () -> {
                     if (!dialler.other().isClosed()) {
-                        acceptor.doHandshake(far.loop, then);
+                        acceptor.doHandshake(then);
                     } else {
                         then.run();
                     }
@@ -156,14 +156,14 @@ public final class Host implements Network {
         if (near == null) {
             accept.run();
         } else {
-            near.loop.execute(() -> doHandshake(near.loop, accept));
+            near.loop.execute(() -> doHandshake(accept));
         }
     }
 
-    private void doHandshake(Loop loop, Runnable then) {
+    private void doHandshake(Runnable then) {
         processor.passSegments(HANDSHAKE_SEGMENTS);
         processor.compute(processor.costs().handshakeNanos());
-        loop.execute(then);
+        network.timeline().at(processor.nowNanos(), then);
     }
 
     void countSent(byte[] packet) {

@@ -1,6 +1,5 @@
 package dev.vatline.simulator.random;
 
-import dev.vatline.simulator.machine.Costs;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
@@ -10,6 +9,7 @@ import dev.vatline.oracle.program.Temperament;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.machine.Costs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;

@@ -77,7 +77,8 @@ public final class RegionCut {
                 .delays(Duration.ofNanos(500_000), Duration.ofMillis(40))
                 .syncTimes(Duration.ofNanos(200_000), Duration.ofNanos(500_000))
                 .logTuningByNode(name -> HOT_NODES.contains(name) ? LogTuning.DEFAULT : SHORT_LOGS)
-                .costsByNode(name -> Costs.TWO_CORES.slowerBy(options.slowness * (HOT_NODES.contains(name) ? scale : 1)))
+                .costsByNode(
+                        name -> Costs.TWO_CORES.slowerBy(options.slowness * (HOT_NODES.contains(name) ? scale : 1)))
                 .tuning(Tuning.DEFAULT.with(
                         new Crowding.Threshold((int) (crowd.packets() / scale), (int) (crowd.nodes() / scale))))
                 .start();
