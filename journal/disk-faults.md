@@ -12,6 +12,8 @@ beliefs as the code. It failed in the ways that the log already handled, and its
 | A draft kept a full disk full | "Full" was a flag, so deleting freed nothing. The real test used `EFBIG` | A capacity in bytes |
 | A short `MANIFEST` deleted tables | The real test flipped a bit in the middle, which RocksDB reports. It takes a short end for a torn write | A checkpoint can lose its last write, whose table opening then deletes |
 
+Undoing each of the five fixes that the simulator can see, one at a time, failed a storm within 60 seeds.
+
 ## The last frame
 
 A broken last frame is either torn, and was never confirmed, or damaged, and was. Nothing in that frame's own write can say which.
@@ -45,7 +47,8 @@ probes were the same fault.
 ## Opening destroys
 
 RocksDB deletes the tables that its `MANIFEST` lacks when it opens for writing. Recovery now opens it read-only, and for writing only once the gate has passed.
-If the log still follows the older mark, nothing was lost. If not, and there are unlisted tables, the checkpoint is damaged. An override was the other place
+If the log still follows the older mark, nothing was lost. If not, and there are unlisted tables, the checkpoint is damaged. A received snapshot had its mark in its first table, so
+losing its last table left a checkpoint that looked whole and lacked rows. A storm found that, and the mark is now written last. An override was the other place
 that destroyed an only copy, and it now renames.
 
 ## Trying RocksDB at the start

@@ -5,6 +5,7 @@ import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Log;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Pledge;
+import dev.vatline.log.raft.Position;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Checkpoints;
 import dev.vatline.log.store.DamageException;
@@ -156,6 +157,7 @@ final class Recovery {
         deleteUnfinished(folder);
         // This makes what was read of it durable, so it comes before any of the log is deleted.
         if (hasCheckpoint()) {
+            requireSameMark();
             checkpoint = openCheckpoint(generation);
         }
         files.adopt(generation, pledge, salt);
@@ -177,6 +179,16 @@ final class Recovery {
 
     private boolean hasCheckpoint() {
         return folder.list().contains(CHECKPOINT_PREFIX + generation);
+    }
+
+    /** The wait at the gate may have been long. */
+    private void requireSameMark() {
+        Mark now = storage.checkpoints()
+                .inspect(folder.folder(CHECKPOINT_PREFIX + generation))
+                .mark();
+        if (!(now == null ? Position.ORIGIN : now.position()).equals(mark.position())) {
+            throw new DamageException("the checkpoint has changed since it was read");
+        }
     }
 
     private List<String> otherCheckpoints() {

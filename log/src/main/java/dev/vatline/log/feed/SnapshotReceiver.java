@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a leader's snapshot into a checkpoint of its own, a batch at a time. The replica's rows are not touched. */
@@ -81,6 +82,7 @@ public final class SnapshotReceiver {
         final long generation = destination.newGeneration();
         long heardNanos;
         private final Map<Long, SnapshotPart> early = new HashMap<>();
+        private final List<Written> markRow = new ArrayList<>();
         private List<byte[]> parts = new ArrayList<>();
         private @Nullable Checkpoint checkpoint;
         private long taken;
@@ -130,32 +132,47 @@ public final class SnapshotReceiver {
 
         private void write() {
             List<byte[]> batch = parts;
-            Checkpoint existing = checkpoint;
             parts = new ArrayList<>();
-            isWriting = true;
-            scope.compute(() -> write(batch, existing != null ? existing : destination.open(generation)), written -> {
-                checkpoint = written;
-                isWriting = false;
-                if (isDiscarded) {
-                    discard();
-                } else {
-                    report();
+            write(() -> rowsOf(batch), this::report);
+        }
+
+        /** The mark comes first and is written last. A checkpoint that loses its last writes then has none. */
+        private List<Written> rowsOf(List<byte[]> batch) {
+            List<Written> rows = new ArrayList<>();
+            Batch.read(batch, (key, value, _) -> (key.length == 0 ? markRow : rows).add(new Written(key, value)));
+            return rows;
+        }
+
+        private void finish() {
+            write(() -> markRow, () -> {
+                Mark mark = Mark.of(Objects.requireNonNull(checkpoint));
+                if (mark == null || !destination.install(generation, mark)) {
+                    abandon();
                 }
             });
         }
 
-        private static Checkpoint write(List<byte[]> batch, Checkpoint checkpoint) {
-            List<Written> rows = new ArrayList<>();
-            Batch.read(batch, (key, value, _) -> rows.add(new Written(key, value)));
-            checkpoint.write(rows);
-            return checkpoint;
+        /** @param source runs away from the loop */
+        private void write(Supplier<List<Written>> source, Runnable then) {
+            Checkpoint existing = checkpoint;
+            isWriting = true;
+            scope.compute(
+                    () -> write(source.get(), existing != null ? existing : destination.open(generation)), written -> {
+                        checkpoint = written;
+                        isWriting = false;
+                        if (isDiscarded) {
+                            discard();
+                        } else {
+                            then.run();
+                        }
+                    });
         }
 
-        private void finish() {
-            Mark mark = checkpoint == null ? null : Mark.of(checkpoint);
-            if (mark == null || !destination.install(generation, mark)) {
-                abandon();
+        private static Checkpoint write(List<Written> rows, Checkpoint checkpoint) {
+            if (!rows.isEmpty()) {
+                checkpoint.write(rows);
             }
+            return checkpoint;
         }
 
         private void report() {

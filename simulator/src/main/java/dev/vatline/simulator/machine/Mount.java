@@ -228,8 +228,8 @@ final class Mount implements Disk {
             if (!disk.failsUnlink()) {
                 folder.change(names -> names.remove(name));
             }
-            // RocksDB syncs once more after the rows are in, and that can fail too.
-            disk.beforeSync(() -> {});
+            // RocksDB syncs the folder after the rows are in, and that can fail too.
+            sync();
         }
 
         @Override

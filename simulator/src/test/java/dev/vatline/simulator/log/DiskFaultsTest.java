@@ -111,6 +111,25 @@ final class DiskFaultsTest {
     }
 
     @Test
+    void aSnapshotThatLosesItsLastTableIsNotTakenForAWholeOne() {
+        for (int seed = 0; seed < 30; seed++) {
+            Group group = Group.started(seed, 3, LogTuning.TINY);
+            group.ledger.valueBytes = 2000;
+            Machine follower = group.followers().getFirst();
+            group.commit(100);
+            follower.destroy();
+            follower.start();
+            group.awaitHealth();
+            follower.losePower();
+            follower.disk.corrupt();
+            follower.start();
+            group.run(1000);
+            group.awaitHealth();
+            group.checkEveryReplica();
+        }
+    }
+
+    @Test
     void failedUnlinksHarmNoCheckpoint() {
         Group group = Group.started(1, 1, LogTuning.TINY);
         group.leader().disk.failUnlinks(true);
@@ -196,6 +215,23 @@ final class DiskFaultsTest {
         assertThat(group.ledger.released()).isZero();
         group.machine(1).disk.failSyncs(false);
         assertThat(group.commit(1)).isLessThan(2000);
+    }
+
+    @Test
+    void damageThatComesWhileAReplicaWaitsAtTheGateIsNoticed() {
+        for (int seed = 0; seed < 30; seed++) {
+            Group group = Group.started(seed, 3, LogTuning.TINY);
+            group.commit(150);
+            Machine victim = group.machine(1);
+            victim.losePower();
+            group.isolate(victim.id);
+            victim.start();
+            group.run(100);
+            victim.disk.corrupt();
+            group.blocked.clear();
+            group.awaitHealth();
+            group.checkEveryReplica();
+        }
     }
 
     private static void keepWriting(Group group) {
