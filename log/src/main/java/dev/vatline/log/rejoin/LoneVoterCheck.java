@@ -32,8 +32,9 @@ public final class LoneVoterCheck {
             wasConfirmed |= wishes.mayFound();
             return false;
         }
-        // A current map named nobody else, so in a move away from here the others are newcomers.
-        boolean isOrdinaryMove = wasConfirmed && !wishes.members().contains(self);
+        // A current map named nobody else, so in a move away from here the others are newcomers. But if another is
+        // leaving too, then this replica missed a move to that one, and whoever confirmed its map was as far behind.
+        boolean isOrdinaryMove = wasConfirmed && !wishes.members().contains(self) && passed.knowsOf(wishes.leaving());
         passed = null;
         return !isOrdinaryMove;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.client.Client;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
@@ -108,6 +109,53 @@ class MovesTest {
         world.run(A_WHILE.multipliedBy(2));
         fromKeeper.mend();
         world.node("east-1").restart();
+
+        world.runUntil(() -> keeper.charter().map().named(founder.name()) == null);
+        assertThat(local.await(late.count(2))).isEqualTo(2);
+    }
+
+    /** The heir is away for so long that the move is given to another, and the old copy must not be what that one gets. */
+    @Test
+    void anOldDiskDoesNotFeedTheNewcomerOfAMoveThatHasChangedItsDestination() {
+        world.startNode("guest", "west");
+        operator.amend(new Amendment.Add("guest", "west", Host.addressOf("guest")));
+        operator.awaitMap(map -> map.kernels().size() == 5);
+        operator.awaitHealthy();
+        Image old = founder.saveDisk();
+        Image oldKeeper = keeper.saveDisk();
+        beginMoveFrom(founder);
+        SimulatedNode heir = world.nodes().get(seat().replicas().getFirst());
+        world.runUntil(() -> heir.drivers().size() == 2);
+        Cut fromKeeper = world.network().partition(List.of(heir.host()), List.of(keeper.host()));
+        int heirsOwn = heir.drivers().stream()
+                .mapToInt(KernelDriver::id)
+                .filter(id -> id != kernel)
+                .sum();
+        Client local = world.clientProcess("local", "west", options -> options.onKernel(heirsOwn))
+                .client();
+        Tally late = local.await(Traffic.create(local, "late", kernel));
+        local.await(late.count(1));
+        Cut fromAll = cutOff(heir);
+        world.runUntil(() -> seat().leaving().size() == 2);
+        world.run(Duration.ofSeconds(1));
+
+        founder.restoreDisk(old);
+        keeper.restoreDisk(oldKeeper);
+        List<Host> behind = List.of(founder.host(), keeper.host());
+        Cut fromNews = world.network()
+                .partition(
+                        behind,
+                        world.hosts().stream()
+                                .filter(host -> !behind.contains(host))
+                                .toList());
+        keeper.restart();
+        founder.restart();
+        world.run(A_WHILE);
+        fromNews.mend();
+        world.run(A_WHILE.multipliedBy(4));
+        fromAll.mend();
+        fromKeeper.mend();
+        world.run(A_WHILE.multipliedBy(4));
 
         world.runUntil(() -> keeper.charter().map().named(founder.name()) == null);
         assertThat(local.await(late.count(2))).isEqualTo(2);
