@@ -164,7 +164,6 @@ final class Member {
         floor.tick(isStranded(), this::newGate, context.wishes());
         if (term != null) {
             term.tick();
-            term.steer(raft.silenceTicks());
         }
         trim();
         writer.sealIfIdle(TimeUnit.SECONDS.toNanos(1));
@@ -189,7 +188,7 @@ final class Member {
     boolean steer() {
         scope.run(() -> {
             if (term != null) {
-                term.steer(raft.silenceTicks());
+                term.steer();
                 advance();
             }
         });

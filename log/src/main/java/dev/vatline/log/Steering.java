@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,8 @@ final class Steering {
     /** A preferred leader must have kept up for this long, so that one that keeps failing is not chosen each time. */
     private static final int STEADY_TICKS = 20;
 
-    /** A member is absent once it has been silent this many times as long as a leader may be. */
-    private static final int ABSENCE_FACTOR = 3;
+    /** A member that has been silent for this long is absent. */
+    private static final int ABSENCE_TICKS = 30;
 
     private static final int LEARNERS = 2;
     private static final long STALLED_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
@@ -56,12 +57,12 @@ final class Steering {
     }
 
     /** Takes the next step, if there is one and the last has ended. */
-    void step(int silenceTicks) {
+    void step() {
         if (successor != null || !leader.mayChangeMembers()) {
             return;
         }
         Members members = writer.log().members();
-        Optional<FollowerProgress> absentee = absentee(members, ABSENCE_FACTOR * silenceTicks);
+        Optional<FollowerProgress> absentee = absentee(members);
         if (desired.isRetiring() || isDiskStalled()) {
             handOver(possibleLeaders().max(Comparator.comparingLong(FollowerProgress::syncedIndex)));
         } else if (absentee.isPresent()) {
@@ -69,7 +70,9 @@ final class Steering {
         } else if (isMapCurrent()) {
             // A lone voter hears nobody but its members, so it cannot feed a newcomer before adding it.
             leader.setGuests(members.voters().size() > 1 ? desired.members() : List.of());
-            if (!moveMembers(members)) {
+            // A successor would count a voter's silence from the start again.
+            boolean isAnySilent = followers(members.voters()).anyMatch(FollowerProgress::isSilent);
+            if (!moveMembers(members) && !isAnySilent) {
                 handOver(possibleLeaders()
                         .filter(voter -> voter.member() == desired.preferredLeader())
                         .filter(voter -> voter.steadyTicks() >= STEADY_TICKS)
@@ -100,12 +103,13 @@ final class Steering {
      * A member that should leave until it answers again. A replica that restarts must hear from every other voter, so
      * one that stays dead must stop being one. Two voters always remain, and then each commit is on both.
      */
-    private Optional<FollowerProgress> absentee(Members members, int absenceTicks) {
+    private Optional<FollowerProgress> absentee(Members members) {
         if (desired.members().isEmpty() || members.voters().size() == 1) {
             return Optional.empty();
         }
         return followers(members.voters().size() > 2 ? members.all() : members.learners())
-                .filter(follower -> follower.silentTicks() >= absenceTicks)
+                .filter(follower -> follower.silentTicks() >= ABSENCE_TICKS)
+                .filter(follower -> isMajorityWithout(follower, members, other -> !other.isSilent()))
                 .findFirst();
     }
 
@@ -143,7 +147,7 @@ final class Steering {
                 .filter(voter -> isUnwanted(voter.member()))
                 .max(Comparator.comparingLong(FollowerProgress::silentTicks))
                 .filter(voter -> hasTooMany || (voter.isSilent() && ready.isPresent() && voters > 2))
-                .filter(voter -> canCommitWithout(voter.member(), members));
+                .filter(voter -> isMajorityWithout(voter, members, other -> other.steadyTicks() > 0));
         if (unwanted.isPresent()) {
             change(() -> leader.remove(unwanted.get()));
         } else if (newcomer.isPresent() && members.learners().size() < LEARNERS) {
@@ -169,8 +173,12 @@ final class Steering {
         }
     }
 
-    private boolean canCommitWithout(int member, Members members) {
-        return members.without(members.index(), member).isMajority(voter -> voter == self || isSteady(voter));
+    /** Whether this replica and the voters that pass a test would be a majority, once a member had left. */
+    private boolean isMajorityWithout(FollowerProgress leaver, Members members, Predicate<FollowerProgress> test) {
+        return members.without(members.index(), leaver.member()).isMajority(voter -> {
+            FollowerProgress follower = leader.follower(voter);
+            return voter == self || (follower != null && test.test(follower));
+        });
     }
 
     private void handOver(Optional<FollowerProgress> candidate) {

@@ -76,11 +76,12 @@ final class Term {
         if (leading != null) {
             leading.freezeIfDue();
         }
+        steer();
     }
 
-    void steer(int silenceTicks) {
+    void steer() {
         if (steering != null) {
-            steering.step(silenceTicks);
+            steering.step();
         }
     }
 

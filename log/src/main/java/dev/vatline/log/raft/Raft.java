@@ -97,7 +97,7 @@ public final class Raft {
     }
 
     /** For how many ticks a peer may now be silent before it is taken to have failed. */
-    public int silenceTicks() {
+    int silenceTicks() {
         return patience.stretch(Timing.SILENCE_TICKS);
     }
 
