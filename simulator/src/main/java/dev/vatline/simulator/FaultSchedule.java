@@ -1,5 +1,12 @@
 package dev.vatline.simulator;
 
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.simulator.consensus.CommitCheck;
+import dev.vatline.simulator.consensus.FaultAimer;
+import dev.vatline.simulator.consensus.Moment;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
@@ -9,9 +16,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -30,6 +39,7 @@ public final class FaultSchedule {
     private static final Duration LONGEST_FREEZE = Duration.ofSeconds(30);
     private static final Duration WORST_CLOCK_ERROR = Duration.ofDays(5_000);
     private static final Duration LEAST_CLOCK_ERROR = Duration.ofSeconds(10);
+    private static final long LONGEST_DIVISION_MILLIS = 8_000;
     private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
 
     private final World world;
@@ -39,6 +49,7 @@ public final class FaultSchedule {
     private final Duration meanGap;
     private final RandomGenerator random;
     private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
+    private final Map<Integer, Cut> divisions = new HashMap<>();
     private @Nullable SimulatedNode damaged;
     private @Nullable SimulatedNode misclocked;
     private boolean isDamagePending;
@@ -68,20 +79,78 @@ public final class FaultSchedule {
         return counts.getOrDefault(kind, 0);
     }
 
+    /**
+     * Adds faults at the very {@linkplain Moment moments} of elections and moves, aimed at the nodes that take part. From
+     * now on the run also fails if a leader lacks what an earlier one committed.
+     */
+    public void aimAtConsensus() {
+        aimAtConsensus(kinds.isEmpty() ? 0 : pick(List.of(0.0, 0.1, 0.3)));
+    }
+
+    /** The same, at a given share of those moments. */
+    public void aimAtConsensus(double chance) {
+        Map<Integer, FaultAimer> aimers = new HashMap<>();
+        Map<Integer, CommitCheck> checks = new HashMap<>();
+        network.tap((from, to, packet) -> {
+            if (PeerMessage.isDatagram(packet)
+                    && PeerMessage.decode(packet) instanceof PeerMessage.Replication(int group, byte[] inner)) {
+                Message message = Packets.decode(inner);
+                checks.computeIfAbsent(group, _ -> new CommitCheck()).sent(message);
+                aimers.computeIfAbsent(group, _ -> new FaultAimer(random))
+                        .sent(message, chance)
+                        .ifPresent(moment -> unlessStopped(Duration.ZERO, () -> strike(moment, group, from, to)));
+            }
+        });
+    }
+
     void stop() {
         isStopped = true;
     }
 
     private void scheduleNext() {
         unlessStopped(Duration.ofNanos(random.nextLong(2 * meanGap.toNanos()) + 1), () -> {
-            Fault kind = pick(kinds);
-            SimulatedNode node = pick(world.nodes());
-            if (node.isUp() && (!kind.losesData() || mayLoseData())) {
-                counts.merge(kind, 1, Integer::sum);
-                inject(kind, node);
-            }
+            tryInject(pick(kinds), pick(world.nodes()));
             scheduleNext();
         });
+    }
+
+    private void strike(Moment moment, int group, Host from, Host to) {
+        SimulatedNode sender = world.node(from.name());
+        world.trace().note("a fault is aimed at " + moment + " in " + Charter.show(group));
+        if (kinds.contains(Fault.PARTITION) && (kinds.size() == 1 || random.nextBoolean())) {
+            counts.merge(Fault.PARTITION, 1, Integer::sum);
+            divideGroup(group, from);
+        } else {
+            tryInject(pick(kinds), random.nextBoolean() ? sender : world.node(to.name()));
+        }
+    }
+
+    /** Cuts the sender off from the rest of its group, alone or with one other. It replaces the group's last such cut. */
+    private void divideGroup(int group, Host sender) {
+        List<Host> rest = new ArrayList<>(world.nodes().stream()
+                .filter(node -> node.replicas().stream().anyMatch(replica -> replica.group() == group))
+                .map(SimulatedNode::host)
+                .filter(host -> !host.equals(sender))
+                .toList());
+        List<Host> side = new ArrayList<>(List.of(sender));
+        if (rest.size() > 1 && random.nextBoolean()) {
+            side.add(rest.remove(random.nextInt(rest.size())));
+        }
+        String what = "the route between " + side + " and " + rest;
+        Cut cut = network.partition(side, rest);
+        world.trace().note(what + " is cut, in place of any that was aimed at the same group");
+        Optional.ofNullable(divisions.put(group, cut)).ifPresent(Cut::mend);
+        unlessStopped(Duration.ofMillis(random.nextLong(LONGEST_DIVISION_MILLIS)), () -> {
+            world.trace().note(what + " is mended");
+            cut.mend();
+        });
+    }
+
+    private void tryInject(Fault kind, SimulatedNode node) {
+        if (node.isUp() && (!kind.losesData() || mayLoseData())) {
+            counts.merge(kind, 1, Integer::sum);
+            inject(kind, node);
+        }
     }
 
     private boolean mayLoseData() {

@@ -10,6 +10,13 @@ public enum Chore {
     STOP,
     /** Has the replicas of a node that is away for a second rebuilt elsewhere. */
     REBUILD,
+    /**
+     * Leaves a node dead for some seconds before the faults, and again after them. The second time, it restarts others and
+     * may replace the dead one, and demands that every group then serves.
+     */
+    OUTLIVE,
+    /** After the faults, moves a node's replicas to a new node, under partitions that come at the steps of each move. */
+    MOVE,
     /** Revokes the token of a client that is connected. */
     REVOKE,
     /** Takes a backup. The programs then also go on in a cluster that is restored from it, and are judged there too. */

@@ -8,12 +8,14 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.platform.Address;
 import dev.vatline.runtime.Grant;
+import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -21,11 +23,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Does a run's {@link Chore}s, and demands that they all come to an end once the world has healed. */
 final class Operator {
@@ -36,10 +42,16 @@ final class Operator {
     /** Longer than a clean stop can take. */
     private static final Duration STOPPING = Duration.ofSeconds(15);
 
+    private static final Duration DEAD_FOR = Duration.ofSeconds(6);
+    private static final Duration MOVING = Duration.ofSeconds(20);
+    private static final Duration CALMING = Duration.ofSeconds(30);
+    private static final Duration RESTARTING = Duration.ofSeconds(30);
+
     private final World world;
     private final Setting setting;
     private final SplittableRandom dice;
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
+    private @Nullable SimulatedNode returning;
 
     Operator(World world, Setting setting) {
         this.world = world;
@@ -55,10 +67,20 @@ final class Operator {
             client.kernel();
             unfinished.add(client.ended());
         }
+        if (outlives()) {
+            SimulatedNode dead = anyFounder();
+            dead.losePower();
+            world.run(DEAD_FOR);
+            returning = dead;
+        }
     }
 
     /** Comes as the faults start. */
     void start() {
+        SimulatedNode dead = returning;
+        if (dead != null) {
+            soon(() -> CompletableFuture.runAsync(dead::restart, Runnable::run));
+        }
         if (has(Chore.REVOKE)) {
             soon(() -> amend(new Amendment.Revoke(TOKEN)));
         }
@@ -95,11 +117,19 @@ final class Operator {
                 }
             }
         }
+        if (has(Chore.MOVE) && setting.replicas() > 1 && !has(Chore.DRAIN)) {
+            moveUnderAimedPartitions();
+            awaitHealth();
+        }
+        if (outlives()) {
+            restartBesideADeadNode();
+            awaitHealth();
+        }
     }
 
-    /** A client that starts with no address but that of a drained node could never find the cluster. */
+    /** A client that starts with no address but that of a drained or dead node could never find the cluster. */
     ClientOptions configure(ClientOptions options) {
-        if (!has(Chore.DRAIN)) {
+        if (!has(Chore.DRAIN) && !has(Chore.MOVE) && !outlives()) {
             return options;
         }
         List<Address> all = Stream.concat(options.addresses().stream(), addresses())
@@ -117,6 +147,62 @@ final class Operator {
             return Optional.empty();
         }
         return Optional.of(Restore.open(folder));
+    }
+
+    private boolean outlives() {
+        return has(Chore.OUTLIVE) && setting.replicas() > 1;
+    }
+
+    private void moveUnderAimedPartitions() {
+        SimulatedNode founder = anyFounder();
+        world.injectFaults(Set.of(Fault.PARTITION), PATIENCE).aimAtConsensus(0.3);
+        CompletableFuture<?> asked = add("heir", founder).thenCompose(_ -> amend(new Amendment.Drain(founder.name())));
+        world.run(MOVING);
+        world.heal();
+        world.await(asked);
+    }
+
+    private void restartBesideADeadNode() {
+        List<SimulatedNode> living = new ArrayList<>(world.nodes().stream()
+                .filter(node -> !node.replicas().isEmpty())
+                .toList());
+        SimulatedNode dead = living.remove(dice.nextInt(living.size()));
+        // Elections back off after faults, which would put off the first step.
+        world.run(CALMING);
+        dead.losePower();
+        world.run(DEAD_FOR);
+        boolean isReplaced = !dead.equals(world.nodes().getFirst()) && setting.clients() == 0 && dice.nextBoolean();
+        if (isReplaced) {
+            world.startNode("successor", dead.host().region());
+            world.await(amend(new Amendment.Replace(dead.name(), "successor", Host.addressOf("successor"))));
+        }
+        for (int restart = 0; restart < STOPS; restart++) {
+            world.run(Duration.ofMillis(dice.nextInt(700)));
+            SimulatedNode node = living.get(dice.nextInt(living.size()));
+            switch (dice.nextInt(3)) {
+                case 0 -> node.stop();
+                case 1 -> node.crash();
+                default -> node.losePower();
+            }
+            world.runUntil(() -> !node.isUp());
+            world.run(Duration.ofMillis(dice.nextInt(2000)));
+            node.restart();
+            awaitEveryGroup(dead);
+        }
+        dead.restart();
+    }
+
+    private void awaitEveryGroup(SimulatedNode dead) {
+        for (int tenth = 0; tenth < 10 * RESTARTING.toSeconds(); tenth++) {
+            world.run(Duration.ofMillis(100));
+            Map<Integer, Boolean> isServed = world.nodes().stream()
+                    .flatMap(node -> node.replicas().stream())
+                    .collect(Collectors.toMap(ReplicaReport::group, ReplicaReport::isServing, Boolean::logicalOr));
+            if (!isServed.containsValue(false)) {
+                return;
+            }
+        }
+        throw world.failure("a restart needs an operator while " + dead + " is dead");
     }
 
     private void awaitHealth() {
@@ -146,11 +232,12 @@ final class Operator {
         return after(dice.nextInt(3000)).thenRun(node::restart);
     }
 
-    /** A drain is refused while too many nodes seem to be down, and then asked for again. */
+    /** A drain or a replacement is refused while the wrong nodes seem to be down, and then asked for again. */
     private CompletableFuture<Void> amend(Amendment amendment) {
         world.trace().note("the operator asks for " + amendment);
         return admin().ask(new AdminRequest.Amend(amendment), PATIENCE).thenCompose(reply -> {
-            if (reply instanceof AdminReply.Refused && amendment instanceof Amendment.Drain) {
+            if (reply instanceof AdminReply.Refused
+                    && (amendment instanceof Amendment.Drain || amendment instanceof Amendment.Replace)) {
                 return after(1000).thenCompose(_ -> amend(amendment));
             }
             if (reply instanceof AdminReply.Done) {

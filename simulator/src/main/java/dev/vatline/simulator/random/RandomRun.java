@@ -91,6 +91,7 @@ public final class RandomRun {
         long spanMillis = setting.temperament().spanMillis();
         CompletableFuture<?> started = director.client.saved();
         FaultSchedule schedule = world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(30, 400)));
+        schedule.aimAtConsensus();
         operator.start();
         if (setting.hasBugs()) {
             recorder.bugs.setActive(true);

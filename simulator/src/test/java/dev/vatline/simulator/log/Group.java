@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -35,6 +36,9 @@ final class Group {
     double duplication;
     /** The chance that TCP loses a segment, and so holds up that link for 200 ms, then 400, and so on. */
     double segmentLoss;
+
+    /** Sees each packet, with its sender and receiver, before it is known whether it gets through. */
+    BiConsumer<List<Integer>, byte[]> tap = (_, _) -> {};
 
     long packets;
     long largestPacket;
@@ -89,6 +93,7 @@ final class Group {
         packets++;
         largestPacket = Math.max(largestPacket, packet.length);
         List<Integer> link = List.of(from, to);
+        tap.accept(link, packet);
         if (blocked.contains(link) || (isLossy.test(link) && random.nextDouble() < loss)) {
             return;
         }

@@ -2,24 +2,60 @@ package dev.vatline.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.oracle.Ablation;
+import dev.vatline.simulator.consensus.OldFaults;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Seeded runs of every fault that the log promises to survive. Set {@code -Dlog.seeds=FROM-TO} for more. */
 final class RandomFaultsTest {
-    @Test
-    void noCommitIsLostAndAllReplicasAgree() {
-        String[] range = System.getProperty("log.seeds", "0-300").split("-", -1);
-        for (long seed = Long.parseLong(range[0]); seed < Long.parseLong(range[1]); seed++) {
+    /** Runs a seed, and says what went wrong or nothing. */
+    public static final class StormSymptom implements LongFunction<String> {
+        @Override
+        public String apply(long seed) {
             try {
-                assertThat(new Storm(seed).run()).isPositive();
+                new Storm(seed).run();
+                return "";
             } catch (RuntimeException | AssertionError e) {
-                throw new AssertionError("seed " + seed + " failed", e);
+                return "seed " + seed + ": " + e + " at "
+                        + List.of(e.getStackTrace()).subList(0, 5);
             }
         }
     }
 
     @Test
+    void noCommitIsLostAndAllReplicasAgree() {
+        String[] range = System.getProperty("log.seeds", "0-300").split("-", -1);
+        List<String> symptoms = LongStream.range(Long.parseLong(range[0]), Long.parseLong(range[1]))
+                .parallel()
+                .mapToObj(new StormSymptom())
+                .filter(symptom -> !symptom.isEmpty())
+                .toList();
+        assertThat(symptoms).isEmpty();
+    }
+
+    @Test
+    void aCommitOnTwoOfFourVotersWouldBeFound() throws ReflectiveOperationException {
+        assertThat(firstSymptom(OldFaults.commitsOnTwoOfFour())).containsAnyOf("a commit is lost", "keeps batch");
+    }
+
+    @Test
+    void aRestartThatWaitsForADeadMemberWouldBeFound() throws ReflectiveOperationException {
+        assertThat(firstSymptom(OldFaults.waitsForTheDead())).contains("beside the dead member");
+    }
+
+    @Test
     void aSeedRepeatsExactly() {
         assertThat(new Storm(11).run()).isEqualTo(new Storm(11).run());
+    }
+
+    private static String firstSymptom(Ablation fault) throws ReflectiveOperationException {
+        return LongStream.range(0, 1000)
+                .mapToObj(fault.copyOf(StormSymptom.class))
+                .filter(symptom -> !symptom.isEmpty())
+                .findFirst()
+                .orElse("none");
     }
 }

@@ -1,6 +1,10 @@
 package dev.vatline.simulator.log;
 
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
+import dev.vatline.simulator.consensus.CommitCheck;
+import dev.vatline.simulator.consensus.FaultAimer;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import java.util.ArrayList;
@@ -22,6 +26,14 @@ final class Storm {
     /** Until then a disk may be lost or old, but not damaged: damage beside two empty disks needs an operator. */
     private boolean isFounded;
 
+    /** The share of the moments of elections and moves that get a fault. It is zero while progress is demanded. */
+    private double aim;
+
+    private final double usualAim;
+
+    /** Counts the aimed partitions, so that the end of one does not end a later one. */
+    private int divisions;
+
     Storm(long seed) {
         random = new SplittableRandom(seed);
         int replicas = List.of(1, 3, 3, 3, 3, 3, 5).get(random.nextInt(7));
@@ -31,12 +43,24 @@ final class Storm {
             machine.disk.setSyncNanos(0, random.nextInt(4) == 0 ? 30_000_000 : 1_000_000);
             machine.start();
         }
+        usualAim = List.of(0.0, 0.1, 0.3).get(random.nextInt(3));
+        aim = usualAim;
+        FaultAimer aimer = new FaultAimer(random);
+        CommitCheck commits = new CommitCheck();
+        group.tap = (link, packet) -> {
+            Message message = Packets.decode(packet);
+            commits.sent(message);
+            if (aimer.sent(message, aim).isPresent()) {
+                aimAt(link);
+            }
+        };
     }
 
     /** Returns a number that any difference between two runs would change. */
     long run() {
         for (int round = 0; round < 40; round++) {
-            fault(group.machine(random.nextInt(group.machines.size())));
+            Machine chosen = group.machine(random.nextInt(group.machines.size()));
+            fault(chosen, group.leader() != null && random.nextBoolean() ? group.leader() : chosen);
             if (random.nextInt(3) == 0) {
                 load(random.nextInt(5));
             } else {
@@ -44,6 +68,12 @@ final class Storm {
             }
             if (round == 2 || random.nextInt(6) == 0) {
                 recover();
+                switch (group.founders.size() > 1 ? random.nextInt(4) : -1) {
+                    case 0 -> restartBesideADeadMember();
+                    case 1, 2 -> moveUnderAimedFaults();
+                    default -> {}
+                }
+                aim = usualAim;
             }
         }
         recover();
@@ -62,8 +92,7 @@ final class Storm {
         }
     }
 
-    private void fault(Machine chosen) {
-        Machine machine = group.leader() != null && random.nextBoolean() ? group.leader() : chosen;
+    private void fault(Machine chosen, Machine machine) {
         if (!chosen.isUp()) {
             chosen.start();
             return;
@@ -105,6 +134,72 @@ final class Storm {
             case 12, 13 -> harm(machine);
             case 14 -> moveMember();
             default -> machine.replica.setPreferredLeader(chosen.id);
+        }
+    }
+
+    /** Divides the group around the sender of a packet, which is then lost, or has any other fault follow at once. */
+    private void aimAt(List<Integer> link) {
+        if (random.nextInt(4) == 0) {
+            Machine victim = group.machine(link.get(random.nextInt(2)));
+            group.timeline.after(0, () -> fault(victim, victim));
+            return;
+        }
+        List<Integer> side = random.nextBoolean() ? link.subList(0, 1) : List.of(link.getFirst(), anyMember());
+        group.blocked.clear();
+        for (int inside : side) {
+            group.machines.stream()
+                    .filter(other -> !side.contains(other.id))
+                    .forEach(other ->
+                            group.blocked.addAll(List.of(List.of(inside, other.id), List.of(other.id, inside))));
+        }
+        int division = ++divisions;
+        group.timeline.after(random.nextLong(8_000_000_000L), () -> {
+            if (division == divisions) {
+                group.blocked.clear();
+            }
+        });
+    }
+
+    private int anyMember() {
+        List<Integer> members = group.machines.stream()
+                .filter(Machine::isUp)
+                .flatMap(machine -> machine.status().voters().stream())
+                .toList();
+        return members.isEmpty() ? 0 : members.get(random.nextInt(members.size()));
+    }
+
+    /** With no other faults, so that each aimed one has time to tell. */
+    private void moveUnderAimedFaults() {
+        aim = 0.3;
+        moveMember();
+        for (int tenth = 0; tenth < 60; tenth++) {
+            group.machines.forEach(Machine::write);
+            group.run(100);
+        }
+    }
+
+    /** Service must resume after each restart, also during a move. The dead member is left for later faults to meet. */
+    private void restartBesideADeadMember() {
+        // Elections back off after faults, which would put off the first step.
+        group.run(30_000);
+        Machine dead = group.machine(group.wanted.get(random.nextInt(group.wanted.size())));
+        dead.losePower();
+        group.run(6_000);
+        if (random.nextBoolean()) {
+            moveMember();
+        }
+        for (int restart = 0; restart < 2; restart++) {
+            load(random.nextInt(600));
+            Machine machine = group.machine(random.nextInt(group.machines.size()));
+            if (machine != dead) {
+                machine.losePower();
+                group.run(random.nextInt(2000));
+                machine.start();
+                group.await(
+                        "a leader beside the dead member " + dead.id,
+                        () -> machine.replica.leader() >= 0 || !group.wanted.contains(machine.id));
+                group.commit(1);
+            }
         }
     }
 
@@ -152,6 +247,8 @@ final class Storm {
 
     /** Heals everything. A harmed machine is restarted, so that no damage stays hidden in it. */
     private void recover() {
+        aim = 0;
+        group.run(0);
         group.machines.forEach(machine -> machine.disk.cancelCrash());
         group.run(4000);
         group.blocked.clear();
