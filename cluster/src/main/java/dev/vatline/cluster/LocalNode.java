@@ -31,6 +31,7 @@ public final class LocalNode {
     private final boolean tiedToThisProcess;
     private @Nullable Process child;
     private @Nullable Process pauser;
+    private @Nullable Brake brake;
     private boolean retired;
 
     LocalNode(ClusterFiles files, Party party, Address address, boolean tiedToThisProcess) {
@@ -152,6 +153,7 @@ public final class LocalNode {
 
     /** Ends the process with no warning, as a crash would, and waits until it has gone. */
     public synchronized void kill() {
+        releaseBrake();
         process().ifPresent(found -> {
             found.destroyForcibly();
             if (!Tools.await(KILL_PATIENCE, () -> ProcessFacts.hasEnded(found))) {
@@ -166,6 +168,7 @@ public final class LocalNode {
 
     /** Lets the node hand over and close its files, and kills it if that takes ten seconds. */
     public synchronized void stop() {
+        releaseBrake();
         if (isPaused()) {
             resume();
         }
@@ -190,6 +193,7 @@ public final class LocalNode {
 
     /** Freezes the process. Its connections stay open. */
     public synchronized void pause() {
+        releaseBrake();
         ProcessHandle found = running();
         if (tiedToThisProcess && pauser == null) {
             // A frozen node cannot notice that its owner has died, so this wakes it then.
@@ -205,7 +209,15 @@ public final class LocalNode {
         Tools.await(STOP_PATIENCE, () -> ProcessFacts.isStopped(found) || ProcessFacts.hasEnded(found));
     }
 
+    /** Lets the process run for only this share of the time, until it is resumed or ends. */
+    public synchronized void slowTo(double share) {
+        releaseBrake();
+        brake = new Brake(running(), share);
+    }
+
+    /** Ends a pause or a slowing. */
     public synchronized void resume() {
+        releaseBrake();
         signal("CONT", running());
         endPauser();
     }
@@ -245,6 +257,13 @@ public final class LocalNode {
     private boolean isListening() {
         requireRunning();
         return Ports.answers(address);
+    }
+
+    private void releaseBrake() {
+        if (brake != null) {
+            brake.release();
+            brake = null;
+        }
     }
 
     private void endPauser() {

@@ -12,6 +12,7 @@ import dev.vatline.cluster.Inspector;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -58,7 +59,21 @@ final class Generator {
         }
     }
 
-    private Figures measure(Costs costs) {
+    /** Times chains for as long as the script runs. For a run with one generator. */
+    Figures run(BiConsumer<ChainLog, Figures> script) {
+        Stopwatch stopwatch = start();
+        stopwatch.run(settings.warmUp(), false);
+        Figures figures = new Figures();
+        var played = CompletableFuture.runAsync(
+                () -> script.accept(stopwatch.chains, figures),
+                Thread.ofPlatform().daemon()::start);
+        stopwatch.runUntil(played::isDone);
+        played.join();
+        check(finish(stopwatch), figures);
+        return figures;
+    }
+
+    private Stopwatch start() {
         meet("joined");
         setUp();
         Stopwatch stopwatch = new Stopwatch(client, layout, settings, share.generator(), progress);
@@ -67,6 +82,17 @@ final class Generator {
             startDesks();
         }
         progress.accept("warming up for " + settings.warmUp().toSeconds() + " s");
+        return stopwatch;
+    }
+
+    private Ledger finish(Stopwatch stopwatch) {
+        Ledger own = stopwatch.finish();
+        progress.accept("draining and checking");
+        return own.plus(drain());
+    }
+
+    private Figures measure(Costs costs) {
+        Stopwatch stopwatch = start();
         // A reading calls every desk and node at once. That is no part of the load, so no timed chain is under way.
         Duration margin = settings.warmUp().dividedBy(5);
         stopwatch.run(settings.warmUp().minus(margin), false);
@@ -79,17 +105,14 @@ final class Generator {
         stopwatch.run(margin.dividedBy(4), false);
         var last = sample();
         readOnce(costs);
-        Ledger own = stopwatch.finish();
-
-        progress.accept("draining and checking");
-        Ledger ledger = own.plus(drain());
+        Ledger ledger = finish(stopwatch);
         List<Board.Report> reports = meet(
                 "report",
                 new Board.Report(
                         ledger,
                         last.join().callsPerSecondSince(first.join()),
                         last.join().ledger.held(),
-                        List.of(stopwatch.chains.encode(), stopwatch.laterCalls.encode()),
+                        List.of(stopwatch.chains.all().encode(), stopwatch.laterCalls.encode()),
                         costs.figures(layout.nodes)));
         return merge(reports);
     }
@@ -207,10 +230,14 @@ final class Generator {
                 .forEach(
                         cost -> figures.put(cost.key(), cost.isPerCall() ? cost.value() / callsPerNode : cost.value()));
         figures.check(chains.count() > 0, "no chain was timed");
+        check(total, figures);
+        return figures;
+    }
+
+    private static void check(Ledger total, Figures figures) {
         figures.checkEqual(0, total.wrong(), "failed or wrong answers");
         figures.checkEqual(0, total.open() + total.held(), "calls with no answer");
         figures.check(total.checksum() == 0, "a call was lost, ran twice or ran in the wrong vat");
-        return figures;
     }
 
     private void meet(String meeting) {

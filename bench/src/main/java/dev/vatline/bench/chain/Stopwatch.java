@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one client's chains on a fixed schedule, times them and checks where each ended. */
 final class Stopwatch {
@@ -23,7 +25,7 @@ final class Stopwatch {
     private static final Duration CHAIN_PATIENCE = Duration.ofMinutes(2);
     private static final int FAILURES_SHOWN = 5;
 
-    final Latencies chains = new Latencies();
+    final ChainLog chains = new ChainLog();
     final Latencies laterCalls = new Latencies();
 
     private final Client client;
@@ -36,7 +38,6 @@ final class Stopwatch {
     private final long seed;
     private final AtomicLong open = new AtomicLong();
     private final AtomicLong wrong = new AtomicLong();
-    private final Timeline timeline = new Timeline();
     private long sent;
     private long checksum;
 
@@ -68,10 +69,16 @@ final class Stopwatch {
                 settings.chainsPerSecond(), count, () -> false, (_, scheduledNanos) -> start(scheduledNanos, timed));
     }
 
+    /** Times chains until it is told to stop. */
+    void runUntil(BooleanSupplier stop) {
+        OpenLoop.run(
+                settings.chainsPerSecond(), Long.MAX_VALUE, stop, (_, scheduledNanos) -> start(scheduledNanos, true));
+    }
+
     /** Every chain ends or times out, so this does not wait for ever. */
     Ledger finish() {
         Results.poll(open::get, count -> count == 0, CHAIN_PATIENCE.multipliedBy(3));
-        timeline.lines().forEach(progress);
+        chains.lines().forEach(progress);
         return new Ledger(checksum, 0, 0, 0, wrong.get() + open.get());
     }
 
@@ -86,34 +93,38 @@ final class Stopwatch {
         Station end = settings.callByCall() ? calls.get() : client.together(calls);
         int expected = made.getFirst().endStation();
         checksum += made.getFirst().checksum();
-        List<Latencies> records = timed ? List.of(chains, timeline.periodOf(scheduledNanos)) : List.of();
+        ChainLog.Entry entry = timed ? chains.start(scheduledNanos) : null;
         open.incrementAndGet();
         var _ = inTime(client.future(end))
-                .thenCompose(station -> callAgain(station, expected, scheduledNanos, records))
+                .thenCompose(station -> callAgain(station, expected, entry))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
-                        fail(failure, records);
+                        fail(failure, entry);
                     }
                     open.decrementAndGet();
                 });
     }
 
     /** The later call asks the returned reference who it is, and only the right answer makes the chain count. */
-    private CompletableFuture<Void> callAgain(Station end, int expected, long scheduledNanos, List<Latencies> records) {
+    private CompletableFuture<Void> callAgain(Station end, int expected, ChainLog.@Nullable Entry entry) {
         long endedNanos = System.nanoTime();
+        if (entry != null) {
+            entry.ended(endedNanos);
+        }
         return inTime(client.future(end.number())).thenAccept(number -> {
             if (number != expected) {
                 throw new IllegalStateException("it ended at station " + number + ", not " + expected);
             }
-            if (!records.isEmpty()) {
+            if (entry != null) {
                 laterCalls.record(System.nanoTime() - endedNanos);
-                records.forEach(record -> record.record(endedNanos - scheduledNanos));
             }
         });
     }
 
-    private void fail(Throwable failure, List<Latencies> records) {
-        records.forEach(Latencies::recordFailure);
+    private void fail(Throwable failure, ChainLog.@Nullable Entry entry) {
+        if (entry != null) {
+            entry.failed();
+        }
         if (wrong.incrementAndGet() <= FAILURES_SHOWN) {
             progress.accept("a chain failed: " + failure.getMessage());
         }

@@ -1,0 +1,45 @@
+package dev.vatline.bench.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+final class ChainLogTest {
+    private static final long GAP_NANOS = 50_000_000;
+    private static final Duration LASTING = Duration.ofSeconds(5);
+
+    private final long origin = System.nanoTime() - Duration.ofHours(1).toNanos();
+    private final ChainLog log = new ChainLog();
+
+    @Test
+    void aShortLullIsNoRecovery() {
+        play(600, chain -> chain < 100 || (chain >= 160 && chain < 200) ? 3_000 : 450);
+
+        assertThat(log.usualSince(origin, 500, LASTING)).hasValue(at(200));
+        assertThat(log.between(at(100), at(160)).millisAt(100)).isLessThan(451);
+        assertThat(log.lines()).hasSize(6);
+    }
+
+    @Test
+    void chainsThatFailedOrNeverEndedAreNotUsual() {
+        for (int chain = 0; chain < 600; chain += 2) {
+            log.start(at(chain)).failed();
+            var _ = log.start(at(chain + 1));
+        }
+
+        assertThat(log.usualSince(origin, 500, LASTING)).isEmpty();
+        assertThat(log.all().millisAt(99)).isInfinite();
+    }
+
+    private void play(int chains, IntToLongFunction millis) {
+        for (int chain = 0; chain < chains; chain++) {
+            log.start(at(chain)).ended(at(chain) + millis.applyAsLong(chain) * 1_000_000);
+        }
+    }
+
+    private long at(int chain) {
+        return origin + chain * GAP_NANOS;
+    }
+}
