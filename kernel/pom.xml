@@ -26,22 +26,11 @@
     <!-- Mutation testing: mvn -Dquick -Pmutation -pl kernel -am test-compile. The report is in target/pit-reports. -->
     <profile>
       <id>mutation</id>
-      <properties>
-        <threads>4</threads>
-      </properties>
       <build>
         <plugins>
           <plugin>
             <groupId>org.pitest</groupId>
             <artifactId>pitest-maven</artifactId>
-            <version>1.30.2</version>
-            <dependencies>
-              <dependency>
-                <groupId>org.pitest</groupId>
-                <artifactId>pitest-junit5-plugin</artifactId>
-                <version>1.2.3</version>
-              </dependency>
-            </dependencies>
             <configuration>
               <excludedTestClasses>
                 <class>dev.vatline.kernel.AblationTest</class>
@@ -59,16 +48,7 @@
                 <arg>-Djava.util.concurrent.ForkJoinPool.common.parallelism=0</arg>
                 <arg>-Dvatline.seeds=300</arg>
               </jvmArgs>
-              <outputFormats>HTML,CSV</outputFormats>
             </configuration>
-            <executions>
-              <execution>
-                <phase>test-compile</phase>
-                <goals>
-                  <goal>mutationCoverage</goal>
-                </goals>
-              </execution>
-            </executions>
           </plugin>
         </plugins>
       </build>

@@ -24,4 +24,27 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Mutation testing of the Raft core: mvn -Dquick -Pmutation -pl log -am test-compile. -->
+    <profile>
+      <id>mutation</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.pitest</groupId>
+            <artifactId>pitest-maven</artifactId>
+            <configuration>
+              <targetClasses>dev.vatline.log.raft.*</targetClasses>
+              <targetTests>dev.vatline.log.raft.*</targetTests>
+              <jvmArgs>
+                <arg>-Xmx1g</arg>
+                <arg>-XX:ActiveProcessorCount=2</arg>
+              </jvmArgs>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

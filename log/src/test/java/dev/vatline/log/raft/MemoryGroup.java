@@ -92,6 +92,10 @@ final class MemoryGroup {
         Raft raft = replica.raft;
         Log log = replica.log();
         LeaderState leading = raft.leading();
+        long changed = log.members().index();
+        require(
+                changed <= log.base().index() || log.entry(changed).kind() == Entry.Kind.MEMBERS,
+                "the members name an entry that is not theirs");
         // A lone voter that crashes before its term is synced has shown that term to nobody.
         if (leading != null && replica.isPledgeSynced()) {
             require(leaders.computeIfAbsent(raft.term(), _ -> leading).equals(leading), "a term has two leaders");

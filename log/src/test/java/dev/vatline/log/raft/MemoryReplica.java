@@ -13,6 +13,10 @@ import java.util.random.RandomGenerator;
 final class MemoryReplica implements Persistence, ElectionRules {
     final int id;
     Raft raft;
+
+    /** It is kept after its term has ended, as a late timer would keep it. */
+    LeaderState latestLead;
+
     boolean isStalled;
     boolean hasRoom = true;
     boolean mayStand = true;
@@ -68,6 +72,9 @@ final class MemoryReplica implements Persistence, ElectionRules {
 
     /** Comes after every input. */
     void advance() {
+        if (raft.leading() != null) {
+            latestLead = raft.leading();
+        }
         if (!isStalled) {
             sync();
         }

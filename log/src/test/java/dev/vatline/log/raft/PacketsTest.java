@@ -3,6 +3,7 @@ package dev.vatline.log.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import java.util.Arrays;
@@ -44,6 +45,14 @@ final class PacketsTest {
             assertThat(Packets.decode(Packets.encode(message)))
                     .usingRecursiveComparison()
                     .isEqualTo(message);
+        }
+    }
+
+    @Test
+    void aPledgeSurvivesItsEncoding() {
+        for (Pledge pledge : List.of(new Pledge(0, Raft.NOBODY, false), new Pledge(7, 0, false).impaired(true))) {
+            assertThat(Pledge.decode(new Decoder(pledge.encode(new Encoder()).finish())))
+                    .isEqualTo(pledge);
         }
     }
 

@@ -82,7 +82,7 @@ final class Script {
 
     private void run(MemoryReplica replica, String verb, String lastWord, List<Integer> numbers) {
         Raft raft = replica.raft;
-        LeaderState leading = raft.leading();
+        LeaderState leading = replica.latestLead;
         int number = numbers.isEmpty() ? 1 : numbers.getFirst();
         switch (verb) {
             case "log" -> preset(replica, numbers);
@@ -93,6 +93,11 @@ final class Script {
             case "excuse" -> raft.excuse(number);
             case "patience" -> output.add(raft.silenceTicks() + " ticks");
             case "heard" -> output.add(replica.electionMessages + " election messages");
+            case "term" -> raft.receive(Raft.NOBODY, new Mismatch(number, 0, 1, 1));
+            case "heartbeat" -> {
+                Position previous = new Position(numbers.get(2), numbers.get(3));
+                raft.receive(number, new Append(numbers.get(1), 1, previous, 1, 1, List.of()));
+            }
             case "restart" -> replica.restart();
             case "forget" -> replica.forgetAfter(number);
             case "trim" -> replica.log().forgetThrough(number);
