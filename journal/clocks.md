@@ -46,8 +46,9 @@ of the wall clock.
 - **One node dead, and the other restarted with a wrong clock.** Two clocks disagree, and neither can be preferred. But the peer that kept
   running has a time that a majority once backed, so answers carry that too.
 - **The same after a blackout** has no such witness. Taking the earlier clock is right if the wrong one is ahead. If it is behind, `now()` is
-  silently stale, and keys that are set then expire early. So replicated kernels wait, and `status` says why. It takes three faults at
-  once, and setting a clock ends it. With one replica a node is meant to run alone, so it takes the earlier clock.
+  silently stale, and keys that are set then expire early. So kernels wait, and `status` says why. It takes three faults at
+  once, and setting a clock ends it. With one replica a node at first took the earlier clock. One random run in 20,000 then had a
+  node with a right clock start by its peer's wrong one. It now waits too, and goes by its own clock only if nobody answers.
 - **A single node** cannot tell a jump from a laptop that has slept. It believes one that has lasted 30 s.
 
 ## A kernel that is already ahead

@@ -185,9 +185,7 @@ public final class ClockComparison {
                     .map(peer -> self.nameOf(peer) + " " + show(ended.answers.get(peer)))
                     .toList();
             LOG.warn("No other clock agrees with this machine's: {}", String.join(", ", others));
-            long earliestMillis =
-                    readings.stream().mapToLong(ClockReading::mostMillis).reduce(time.offsetMillis(), Math::min);
-            set(earliestMillis, Basis.GUESSED);
+            set(time.offsetMillis(), ended.answers.isEmpty() ? Basis.ALONE : Basis.DISPUTED);
         }
     }
 

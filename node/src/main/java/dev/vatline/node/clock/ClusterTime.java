@@ -13,8 +13,10 @@ public final class ClusterTime {
     enum Basis {
         /** Only this machine's clock. */
         UNCHECKED,
-        /** The earliest of clocks that were too few, or disagreed. */
-        GUESSED,
+        /** The same, after no other node answered. */
+        ALONE,
+        /** The same, after the only other clock that answered disagreed. Either may be the wrong one. */
+        DISPUTED,
         AGREED
     }
 
@@ -40,9 +42,9 @@ public final class ClusterTime {
         return basis == Basis.AGREED;
     }
 
-    /** Whether a kernel may start. One with a single replica is meant to run while other nodes are down, so a guess will do. */
+    /** Whether a kernel may start. One with a single replica is meant to run while other nodes are down. */
     public boolean isGoodFor(int replicas) {
-        return isAgreed() || (basis == Basis.GUESSED && replicas == 1);
+        return isAgreed() || (basis == Basis.ALONE && replicas == 1);
     }
 
     /** Such as "48h ahead" or "1m30s behind". */

@@ -19,6 +19,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
@@ -124,11 +125,12 @@ class ClocksTest {
         assertOnTime();
     }
 
-    @Test
-    void twoClocksThatDisagreeAfterAnOutageStartNoKernelUntilOneIsSet() {
-        start(threeNodes());
+    @ParameterizedTest
+    @CsvSource({"3, east-0, 2", "1, east-0, 2", "1, east-1, -2"})
+    void twoClocksThatDisagreeAfterAnOutageStartNoKernelUntilOneIsSet(int replicas, String wrong, int days) {
+        start(threeNodes().replicas(replicas));
         outage(Duration.ofMinutes(1));
-        world.node("east-0").setClockError(TWO_DAYS);
+        world.node(wrong).setClockError(Duration.ofDays(days));
         world.node("east-0").restart();
         world.node("east-1").restart();
         world.run(Duration.ofSeconds(20));
