@@ -71,15 +71,21 @@ public final class ChainBench {
 
     private ChainBench() {}
 
+    /** A local cluster that chains can run on. */
+    public static ClusterPlan plan(int nodes, Conditions conditions) {
+        return ClusterPlan.of(nodes)
+                .regions(ClusterPlan.USUAL_REGIONS)
+                .replicas(nodes < REPLICATED_NODES ? 1 : 3)
+                .conditions(conditions);
+    }
+
     /** Starts a cluster on this machine, with the delay and loss injected between its regions. */
     public static Figures runLocally(
             Settings settings, int nodes, double lossPercent, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ClusterPlan.of(nodes)
-                .regions(ClusterPlan.USUAL_REGIONS)
-                .replicas(nodes < REPLICATED_NODES ? 1 : 3)
-                .javaOptions(javaOptions)
-                .conditions(
-                        Conditions.NONE.withDelayMillis(settings.delayMillis).withLossPercent(lossPercent));
+        ClusterPlan plan = plan(
+                        nodes,
+                        Conditions.NONE.withDelayMillis(settings.delayMillis).withLossPercent(lossPercent))
+                .javaOptions(javaOptions);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan);
                 Client client =

@@ -13,6 +13,9 @@ interface Desk extends Remote {
      */
     Promise<Void> start(double callsPerSecond, int promises, Duration limit);
 
+    /** Keeps this many operations under way, however fast they end. */
+    Promise<Void> saturate(int operations, Duration limit);
+
     /** Starts nothing more. */
     Promise<Void> stop();
 

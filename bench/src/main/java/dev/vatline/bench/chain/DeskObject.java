@@ -25,6 +25,7 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
     private double meanGapMillis;
     private double dueMillis;
     private long stopMillis;
+    private int saturation;
     private long operations;
     private long checksum;
     private long calls;
@@ -54,6 +55,14 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
         meanGapMillis = 1000 / (callsPerSecond * PeakMix.OPERATIONS_PER_CALL);
         dueMillis = now().toEpochMilli() + gapMillis(nextId());
         tick();
+        return Promise.done();
+    }
+
+    @Override
+    public Promise<Void> saturate(int wanted, Duration limit) {
+        stopMillis = now().plus(limit).toEpochMilli();
+        saturation = wanted;
+        topUp();
         return Promise.done();
     }
 
@@ -101,6 +110,7 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
     @Override
     public Promise<Void> stop() {
         running = false;
+        saturation = 0;
         return Promise.done();
     }
 
@@ -165,6 +175,13 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
     private void finish(boolean right) {
         open--;
         wrong += right ? 0 : 1;
+        topUp();
+    }
+
+    private void topUp() {
+        while (open < saturation && now().toEpochMilli() < stopMillis) {
+            operate(nextId());
+        }
     }
 
     private long nextId() {

@@ -5,15 +5,18 @@ import dev.vatline.api.Promise;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
 import dev.vatline.bench.load.Mix;
+import dev.vatline.bench.load.OpenLoop;
 import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.Inspector;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +25,10 @@ import java.util.stream.IntStream;
  */
 final class Generator {
     private static final int ACCOUNTS_PER_DESK = 16;
+
+    /** For each desk. That is enough for 15,000 calls a second on each node, in spite of the delays between regions. */
+    private static final int SATURATING_OPERATIONS = 24;
+
     private static final Duration MEETING_PATIENCE = Duration.ofMinutes(20);
     private static final Duration STALL = Duration.ofMinutes(2);
 
@@ -59,11 +66,23 @@ final class Generator {
         }
     }
 
-    /** Times chains for as long as the script runs. For a run with one generator. */
-    Figures run(BiConsumer<ChainLog, Figures> script) {
-        Stopwatch stopwatch = start();
-        stopwatch.run(settings.warmUp(), false);
+    /**
+     * Times chains for as long as the script runs. For a run with one generator.
+     *
+     * @param shareOfCapacity if it is given, it sets the load in place of the settings' scale
+     */
+    Figures run(OptionalDouble shareOfCapacity, BiConsumer<ChainLog, Figures> script) {
         Figures figures = new Figures();
+        Stopwatch stopwatch = start(() -> {
+            if (shareOfCapacity.isEmpty()) {
+                return settings.scale();
+            }
+            double capacityScale = capacity() / PeakMix.CALLS_PER_NODE_SECOND / layout.nodes;
+            double scale = shareOfCapacity.getAsDouble() * capacityScale;
+            figures.put("capacity_scale", capacityScale).put("scale", scale);
+            return scale;
+        });
+        stopwatch.run(settings.warmUp(), false);
         var played = CompletableFuture.runAsync(
                 () -> script.accept(stopwatch.chains, figures),
                 Thread.ofPlatform().daemon()::start);
@@ -73,13 +92,13 @@ final class Generator {
         return figures;
     }
 
-    private Stopwatch start() {
+    private Stopwatch start(DoubleSupplier scale) {
         meet("joined");
         setUp();
         Stopwatch stopwatch = new Stopwatch(client, layout, settings, share.generator(), progress);
         meet("linked");
         if (settings.load() == ChainBench.Load.PEAK) {
-            startDesks();
+            startDesks(scale.getAsDouble());
         }
         progress.accept("warming up for " + settings.warmUp().toSeconds() + " s");
         return stopwatch;
@@ -92,7 +111,7 @@ final class Generator {
     }
 
     private Figures measure(Costs costs) {
-        Stopwatch stopwatch = start();
+        Stopwatch stopwatch = start(settings::scale);
         // A reading calls every desk and node at once. That is no part of the load, so no timed chain is under way.
         Duration margin = settings.warmUp().dividedBy(5);
         stopwatch.run(settings.warmUp().minus(margin), false);
@@ -153,10 +172,26 @@ final class Generator {
         });
     }
 
-    private void startDesks() {
+    /** The calls a second that the cluster answers when it is never short of work. */
+    private double capacity() {
+        progress.accept("measuring the capacity");
+        Results.each(
+                client,
+                desks,
+                desk -> desk.saturate(SATURATING_OPERATIONS, settings.warmUp().plus(Results.PATIENCE)));
+        OpenLoop.sleepUntil(System.nanoTime() + settings.warmUp().toNanos());
+        var first = sample();
+        OpenLoop.sleepUntil(System.nanoTime() + settings.warmUp().dividedBy(3).toNanos());
+        double callsPerSecond = sample().join().callsPerSecondSince(first.join());
+        Results.each(client, desks, Desk::stop);
+        Results.poll(this::readDesks, ledger -> ledger.open() == 0, STALL);
+        return callsPerSecond;
+    }
+
+    private void startDesks(double scale) {
         double nodesPerDesk = (double) layout.nodes / layout.stations.size();
-        double callsPerSecond = PeakMix.CALLS_PER_NODE_SECOND * nodesPerDesk * settings.scale();
-        int promises = (int) Math.ceil(PeakMix.PROMISES_PER_NODE * nodesPerDesk * settings.scale());
+        double callsPerSecond = PeakMix.CALLS_PER_NODE_SECOND * nodesPerDesk * scale;
+        int promises = (int) Math.ceil(PeakMix.PROMISES_PER_NODE * nodesPerDesk * scale);
         Duration limit = settings.warmUp().plus(settings.length()).plus(Results.PATIENCE);
         Results.each(client, desks, desk -> desk.start(callsPerSecond, promises, limit));
         meet("started");

@@ -4,6 +4,7 @@ import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Nodes;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
+import java.util.OptionalDouble;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -24,9 +25,30 @@ public final class PeakRun {
             ChainBench.Settings settings,
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
+        return run(OptionalDouble.empty(), cluster, region, settings, progress, script);
+    }
+
+    /** As {@link #run}, with a share of the capacity in place of the settings' scale. It measures the capacity first. */
+    public static Figures atShareOfCapacity(
+            double share,
+            LocalCluster cluster,
+            String region,
+            ChainBench.Settings settings,
+            Consumer<String> progress,
+            BiConsumer<ChainLog, Figures> script) {
+        return run(OptionalDouble.of(share), cluster, region, settings, progress, script);
+    }
+
+    private static Figures run(
+            OptionalDouble share,
+            LocalCluster cluster,
+            String region,
+            ChainBench.Settings settings,
+            Consumer<String> progress,
+            BiConsumer<ChainLog, Figures> script) {
         try (Client client = Client.connect(cluster.clientOptions(region))) {
             Figures figures =
-                    new Generator(client, settings, new ChainBench.Share("local", 0, 1), progress).run(script);
+                    new Generator(client, settings, new ChainBench.Share("local", 0, 1), progress).run(share, script);
             return figures.put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
         }
     }

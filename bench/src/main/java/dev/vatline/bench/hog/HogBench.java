@@ -122,6 +122,7 @@ public final class HogBench {
             case COMPUTE -> vats.compute();
             case ROWS -> vats.rows();
             case RING -> vats.ring();
+            case PROMISES -> new PromiseRounds(sty);
             case STATE -> vats.state(((long) settings.heapMebibytes << 20) * STATE_IN_HEAPS);
             case ENDING -> vats.ending();
             case LARGE -> clients.large();

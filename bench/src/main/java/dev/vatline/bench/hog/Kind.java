@@ -8,6 +8,7 @@ public enum Kind {
     COMPUTE,
     ROWS,
     RING,
+    PROMISES,
     STATE,
     ENDING,
     LARGE,

@@ -33,6 +33,18 @@ final class ChainLogTest {
         assertThat(log.all().millisAt(99)).isInfinite();
     }
 
+    @Test
+    void aChainCountsInThePeriodOfItsStart() {
+        log.start(origin).ended(origin + 450_000_000);
+        log.start(at(100) - 1).ended(at(100) - 1 + 900_000_000);
+        log.start(at(100)).failed();
+
+        assertThat(log.lines())
+                .containsExactly(
+                        "chains from   0 s: median 450 ms, worst 900 ms",
+                        "chains from   5 s: median Infinity ms, worst Infinity ms");
+    }
+
     private void play(int chains, IntToLongFunction millis) {
         for (int chain = 0; chain < chains; chain++) {
             log.start(at(chain)).ended(at(chain) + millis.applyAsLong(chain) * 1_000_000);

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             CallsCommand.class,
             PromisesCommand.class,
             OverloadCommand.class,
+            RecoverCommand.class,
             SizesCommand.class,
             LogCommand.class
         })

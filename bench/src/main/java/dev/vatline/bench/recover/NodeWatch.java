@@ -1,0 +1,109 @@
+package dev.vatline.bench.recover;
+
+import dev.vatline.bench.load.OpenLoop;
+import dev.vatline.cluster.Inspector;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.NodeReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** Asks for the cluster's status a few times a second, and keeps what it says of one node and of the kernels' terms. */
+final class NodeWatch implements AutoCloseable {
+    private static final long GAP_NANOS = 250_000_000;
+
+    /**
+     * @param turns by all of the node's processes since the watch began
+     * @param isWell whether its replicas have caught up, and it leads what the map prefers it to
+     */
+    private record Reading(long nanos, long turns, boolean isWell) {}
+
+    private final int nodes;
+    private final int node;
+    private final Inspector inspector;
+    private final List<Reading> readings = new ArrayList<>();
+    private final Map<Integer, LongSummaryStatistics> terms = new HashMap<>();
+    private volatile boolean isClosed;
+    private long turns;
+    private long reportedTurns;
+
+    NodeWatch(LocalCluster cluster, LocalNode watched) {
+        nodes = cluster.nodes().size();
+        node = cluster.nodes().indexOf(watched);
+        inspector = new Inspector(cluster.operatorOptions());
+        Thread.ofPlatform().name("node-watch").daemon().start(this::watch);
+    }
+
+    /** Between the readings that are nearest to these times. */
+    synchronized double turnsPerSecond(long fromNanos, long toNanos) {
+        int first = Math.min(indexAt(fromNanos), readings.size() - 2);
+        Reading from = readings.get(first);
+        Reading to = readings.get(Math.clamp(indexAt(toNanos) - 1, first + 1, readings.size() - 1));
+        return (to.turns - from.turns) * 1e9 / (to.nanos - from.nanos);
+    }
+
+    synchronized OptionalLong wellSince(long nanos) {
+        return readings.stream()
+                .skip(indexAt(nanos))
+                .filter(Reading::isWell)
+                .mapToLong(Reading::nanos)
+                .findFirst();
+    }
+
+    /** The terms that kernels have begun, those of hand-overs included. */
+    synchronized long elections() {
+        return terms.values().stream()
+                .mapToLong(seen -> seen.getMax() - seen.getMin())
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        inspector.close();
+    }
+
+    private void watch() {
+        while (!isClosed) {
+            long askedNanos = System.nanoTime();
+            var _ = inspector.await(Duration.ZERO, health -> {
+                note(health);
+                return List.of();
+            });
+            OpenLoop.sleepUntil(askedNanos + GAP_NANOS);
+        }
+    }
+
+    private synchronized void note(Health health) {
+        for (int kernel = 0; kernel < nodes; kernel++) {
+            Health.Lead lead = health.lead(kernel);
+            if (lead != null) {
+                terms.computeIfAbsent(kernel, _ -> new LongSummaryStatistics())
+                        .accept(lead.report().term());
+            }
+        }
+        NodeReport report = health.node(node);
+        if (report != null) {
+            long reported = report.vitals().turns();
+            // A new process counts from zero.
+            turns += reported < reportedTurns ? reported : reported - reportedTurns;
+            reportedTurns = reported;
+            boolean isWell = health.isEven()
+                    && report.replicas().stream()
+                            .allMatch(replica -> replica.unreadiness().isEmpty());
+            readings.add(new Reading(System.nanoTime(), turns, isWell));
+        }
+    }
+
+    /** Of the first reading that came then or later. */
+    private int indexAt(long nanos) {
+        return (int)
+                readings.stream().filter(reading -> reading.nanos - nanos < 0).count();
+    }
+}
