@@ -23,16 +23,26 @@ public final class Gathering {
     /** A busy or popular kernel waits for its last batch to commit, but no longer than this. */
     private static final long COMMIT_NANOS = 5_000_000;
 
+    /** A kernel that is behind gathers until all but one part in this many of the batch's time has gone to its work. */
+    private static final int BEHIND_PARTS = 5;
+
     private long sealedNanos;
+    private long interruptedNanos;
     private long busyNanos;
     private int committing;
     private boolean isPopular;
 
     public void sealed(long nowNanos, long turns, int packets) {
         sealedNanos = nowNanos;
+        interruptedNanos = 0;
         busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
         isPopular = packets >= POPULAR_PACKETS;
         committing++;
+    }
+
+    /** Notes time for which commits, packets or other work have kept the kernel from a backlog. */
+    public void interrupted(long nanos) {
+        interruptedNanos += nanos;
     }
 
     public void committed() {
@@ -43,16 +53,20 @@ public final class Gathering {
         return committing > 0;
     }
 
-    /** Zero or less if the next batch is due. A commit can make it due sooner. */
-    public long remainingNanos(long nowNanos) {
-        long waitNanos;
+    /**
+     * Zero or less if the next batch is due. A commit can make it due sooner.
+     *
+     * @param isBehind whether the kernel has work that it could do instead of sealing
+     */
+    public long remainingNanos(long nowNanos, boolean isBehind) {
+        long behindNanos = isBehind ? Math.min(BEHIND_PARTS * interruptedNanos, COMMIT_NANOS) : 0;
+        return Math.max(behindNanos, usualNanos()) - (nowNanos - sealedNanos);
+    }
+
+    private long usualNanos() {
         if (busyNanos > 0 || isPopular) {
-            waitNanos = isCommitting() ? COMMIT_NANOS : busyNanos;
-        } else if (committing >= EAGER_COMMITS) {
-            waitNanos = QUIET_NANOS;
-        } else {
-            return 0;
+            return isCommitting() ? COMMIT_NANOS : busyNanos;
         }
-        return waitNanos - (nowNanos - sealedNanos);
+        return committing >= EAGER_COMMITS ? QUIET_NANOS : 0;
     }
 }

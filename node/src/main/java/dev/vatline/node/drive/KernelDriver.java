@@ -158,7 +158,6 @@ public final class KernelDriver {
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
     public void receive(int peer, byte[] packet) {
-
         take(packet, _ -> kernel.receive(peer, packet));
     }
 
@@ -238,10 +237,8 @@ public final class KernelDriver {
     }
 
     private void take(byte[] packet, Consumer<Kernel> input) {
-        long startNanos = loop.steadyNanos();
         try {
             hand(input);
-            pressure.timer.tookPacket(loop.steadyNanos() - startNanos);
             unsealedBytes += packet.length + PACKET_OVERHEAD_BYTES;
         } catch (MalformedException e) {
             throw e;
@@ -301,12 +298,13 @@ public final class KernelDriver {
 
     private void advance() {
         kernel.setTime(time.nowMillis(loop), loop.steadyMillis());
-        pressure.timer.start(loop.steadyNanos());
+        gathering.interrupted(pressure.timer.start(loop.steadyNanos()));
         boolean hasMoreWork = kernel.work(STEP_BUDGET);
+        pressure.timer.stop(loop.steadyNanos(), hasMoreWork);
         boolean isFull =
                 pressure.portion.isSpent() || pressure.clientPortion.isSpent() || !hasRoom() || kernel.isBatchFull();
         if (isFull || kernel.shouldSeal() || !afterNextSeal.isEmpty() || !readers.isEmpty()) {
-            long gatherNanos = gathering.remainingNanos(loop.steadyNanos());
+            long gatherNanos = gathering.remainingNanos(loop.steadyNanos(), hasMoreWork);
             isWaitingForLog = gatherNanos > 0 && !isFull;
             if (!isWaitingForLog) {
                 seal();
@@ -328,7 +326,6 @@ public final class KernelDriver {
     }
 
     private void seal() {
-        long startNanos = loop.steadyNanos();
         List<Output> outputs = kernel.seal();
         pressure.sealed(outputs);
         if (!readers.isEmpty()) {
@@ -357,7 +354,6 @@ public final class KernelDriver {
         } else {
             leadership.commit(committed);
         }
-        pressure.timer.sealed(loop.steadyNanos() - startNanos);
     }
 
     /** Lets a few clients go on in each step, or their packets would all come at once. Returns whether more could. */
