@@ -103,8 +103,9 @@ public final class Host implements Network {
     /** The machine has gone silent. Nobody is told, and what it had in flight is lost. */
     public void powerOff() {
         listening = null;
+        handshakes = null;
         dark = true;
-        List.copyOf(sockets).forEach(socket -> socket.abandon("the machine lost power"));
+        List.copyOf(sockets).forEach(Socket::losePower);
     }
 
     /** The machine answers again, and resets the connections that it has forgotten. */

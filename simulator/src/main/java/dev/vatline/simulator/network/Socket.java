@@ -143,6 +143,13 @@ final class Socket implements Accepted {
         network.timeline().after(Stream.PATIENCE_NANOS, () -> other().end("the peer went silent"));
     }
 
+    /** As {@link #abandon}. The other side may outlive it by minutes, and must not keep a dead process in memory. */
+    void losePower() {
+        loop = null;
+        listener = null;
+        abandon("the machine lost power");
+    }
+
     /** Ends both sides at once, and loses what is in flight. */
     void reset() {
         outgoing.loseAll();
