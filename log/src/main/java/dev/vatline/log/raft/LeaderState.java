@@ -151,10 +151,14 @@ public final class LeaderState {
         }
     }
 
-    /** Copies of an earlier term's entry prove nothing, so such entries commit only with one of this term. */
+    /**
+     * Copies of an earlier term's entry prove nothing, so such entries commit only with one of this term. Likewise, new
+     * members commit nothing before the entry that names them. A learner that has not heard of its vote cannot stand, so
+     * its copies would be of no use if this replica's disk were lost.
+     */
     void advanceCommit() {
         long index = log.members().majorityIndex(this::syncedIndexOf);
-        if (index >= firstIndex) {
+        if (index >= Math.max(firstIndex, log.members().index())) {
             commitIndex = Math.max(commitIndex, index);
         }
     }
@@ -185,7 +189,6 @@ public final class LeaderState {
         require(mayChangeMembers(), "the last change of members, or this term's first entry, has not committed");
         append(members);
         refreshFollowers();
-        advanceCommit();
     }
 
     private void append(Members members) {

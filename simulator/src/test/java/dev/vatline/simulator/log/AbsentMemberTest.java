@@ -91,6 +91,33 @@ final class AbsentMemberTest {
         group.checkEveryReplica();
     }
 
+    /** Such a member could be elected by nobody, so what only it and the leader have must not count as committed. */
+    @Test
+    void aMemberThatNeverHearsOfItsVoteCommitsNothing() {
+        for (int millis = 0; millis < 150; millis += 10) {
+            Group growing = Group.started(millis, 3, LogTuning.TINY);
+            Machine leader = growing.machine(0);
+            growing.machine(2).kill();
+            growing.run(A_FEW_SECONDS);
+            SimulatedDisk.Image old = leader.disk.copy();
+            growing.machine(2).start();
+            growing.stepUntil("a learner", () -> leader.status().learners().contains(2));
+            growing.isolate(1);
+            leader.write();
+            growing.run(millis);
+            growing.isolate(2);
+            growing.run(300);
+            List<Machine> all = growing.machines.subList(0, 3);
+            all.forEach(Machine::losePower);
+            leader.disk.restore(old);
+            growing.blocked.clear();
+            all.forEach(Machine::start);
+            growing.awaitHealth();
+            growing.commit(1);
+            growing.checkEveryReplica();
+        }
+    }
+
     @Test
     void aRestartNeedsNoOperatorAtAnyMomentOfADeadMembersReplacement() {
         for (int millis = 0; millis < 700; millis += 35) {
