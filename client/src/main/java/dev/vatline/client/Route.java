@@ -63,15 +63,19 @@ final class Route {
         }
         String region = Objects.requireNonNullElse(
                 options.region(), map().node(answeringNode).region());
-        List<ClusterMap.Seat> seats = map().kernels().stream()
-                .filter(seat -> seat.region().equals(region))
-                .toList();
+        List<ClusterMap.Seat> seats = seatsIn(region);
         if (seats.isEmpty() && options.region() != null) {
             return "there is no region \"" + region + "\": the cluster has " + map().regions();
         }
         List<ClusterMap.Seat> choices = seats.isEmpty() ? map().kernels() : seats;
         use(choices.get(random.nextInt(choices.size())).kernel());
         return null;
+    }
+
+    /** Whether it has chosen a kernel, and might choose another. */
+    boolean hasOtherChoice() {
+        String region = options.region();
+        return isPlaced() && options.kernel() == null && (region == null || seatsIn(region).size() > 1);
     }
 
     /** Whether this node may be leading the session's kernel. */
@@ -122,6 +126,10 @@ final class Route {
         return other < seeds.size()
                 ? seeds.get(other)
                 : members.get(other - seeds.size()).address();
+    }
+
+    private List<ClusterMap.Seat> seatsIn(String region) {
+        return map().kernels().stream().filter(seat -> seat.region().equals(region)).toList();
     }
 
     private boolean isPlaced() {

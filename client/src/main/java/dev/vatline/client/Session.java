@@ -26,7 +26,7 @@ final class Session implements Line.Owner {
     private static final int LAZY_RELEASES = 256;
 
     /** How long a new session waits for its kernel, if any other would do. */
-    private static final int TICKS_TO_CHOOSE_AGAIN = 50;
+    private static final long TICKS_TO_CHOOSE_AGAIN = 50;
 
     /** Completes when the session can send, and the objects of earlier processes are known. */
     final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -60,7 +60,8 @@ final class Session implements Line.Owner {
     private boolean leaving;
     private boolean leaveSent;
     private volatile boolean lostWork;
-    private int ticksUnattached;
+    private long ticksUnattached;
+    private long ticksToChooseAgain = TICKS_TO_CHOOSE_AGAIN;
 
     Session(ClientOptions options, Environment environment) {
         this.options = options;
@@ -248,10 +249,7 @@ final class Session implements Line.Owner {
             return;
         }
         line.tick();
-        if (!resuming
-                && !isOwedLeave()
-                && options.session() == null
-                && ++ticksUnattached % TICKS_TO_CHOOSE_AGAIN == 0) {
+        if (mayChooseAgain() && ++ticksUnattached >= ticksToChooseAgain) {
             chooseAgain();
         }
         scope.holdings.collect();
@@ -262,11 +260,16 @@ final class Session implements Line.Owner {
         return leaving && unbound.isEmpty();
     }
 
+    private boolean mayChooseAgain() {
+        return !resuming && !isOwedLeave() && options.session() == null && route.hasOtherChoice();
+    }
+
+    /** Each choice gets twice as long as the last, or a search that is slower than the wait would never end. */
     private void chooseAgain() {
-        if (options.kernel() == null && route.kernel() != Route.NO_KERNEL) {
-            route.use(Route.NO_KERNEL);
-            line.dial();
-        }
+        ticksUnattached = 0;
+        ticksToChooseAgain *= 2;
+        route.use(Route.NO_KERNEL);
+        line.dial();
     }
 
     /** Numbers what the program has submitted, and sends it. */

@@ -14,6 +14,7 @@ import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +22,10 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReconnectTest extends ClientTestBase {
@@ -145,6 +148,30 @@ class ReconnectTest extends ClientTestBase {
             Client other = world.client("south");
             assertThat(other.await(other.lookup("desk", Desk.class).note(i))).isEqualTo(i + 1);
         }
+    }
+
+    /** Each try at the dead node takes seconds, and choosing a kernel again would begin with that node. */
+    @ParameterizedTest
+    @CsvSource({"1, 40, 12", "1, 100, 12", "1, 200, 12", "2, 100, 12", "2, 200, 30"})
+    void aNewSessionFindsItsKernelPastADeadFirstChoice(int kernelsPerNode, int delayMillis, int seconds) {
+        Duration delay = Duration.ofMillis(delayMillis);
+        World spread = World.plan()
+                .regions("east", "west", "south")
+                .nodesPerRegion(1)
+                .kernelsPerNode(kernelsPerNode)
+                .spreadReplicas()
+                .delays(Duration.ofMillis(1), delay)
+                .start();
+        spread.node("west-0").losePower();
+        spread.run(Duration.ofSeconds(6));
+        List<Address> all = Stream.of("west-0", "east-0", "south-0").map(Host::addressOf).toList();
+        long startNanos = spread.nowNanos();
+
+        spread.clientProcess("late", "west", _ -> ClientOptions.of(all, null, World.TOKEN).inRegion("west"))
+                .client()
+                .kernel();
+
+        assertThat(Duration.ofNanos(spread.nowNanos() - startNanos)).isLessThan(Duration.ofSeconds(seconds));
     }
 
     @Test
