@@ -22,6 +22,10 @@ import java.util.function.Predicate;
 /** A command's way to its cluster. A refusal becomes an exception, whose message is what the user sees. */
 final class Operator implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(500);
+
+    /** While a node is dead, each new leader of the map takes nine seconds to learn who is alive. This allows for several. */
+    private static final Duration CHECK_INS_PATIENCE = Duration.ofMinutes(1);
+
     private static final String NO_ANSWER = "the cluster did not answer: ";
 
     private final NettyLoop loop;
@@ -56,7 +60,9 @@ final class Operator implements AutoCloseable {
     }
 
     void amend(Amendment amendment) {
-        ask(new AdminRequest.Amend(amendment), AdminReply.Done.class);
+        boolean needsCheckIns = amendment instanceof Amendment.Drain || amendment instanceof Amendment.Replace;
+        AdminRequest request = new AdminRequest.Amend(amendment);
+        expect((needsCheckIns ? client.ask(request, CHECK_INS_PATIENCE) : client.ask(request)).join(), AdminReply.Done.class);
     }
 
     AdminReply.Reports status() {
