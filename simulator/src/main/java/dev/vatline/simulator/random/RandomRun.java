@@ -52,6 +52,7 @@ public final class RandomRun {
     private List<Step> history = List.of();
     private long faults;
     private boolean isRestored;
+    private boolean isHealed;
 
     private RandomRun(Setting setting) {
         this.setting = setting;
@@ -77,7 +78,7 @@ public final class RandomRun {
     }
 
     private List<Violation> play() {
-        World world = start(setting.plan());
+        World world = start(setting.plan(this::mayStall));
         SplittableRandom dice = world.random();
         Operator operator = new Operator(world, setting);
         Outsider director = setUp(world, dice, operator);
@@ -117,11 +118,17 @@ public final class RandomRun {
 
         recorder.bugs.setActive(false);
         world.heal();
+        isHealed = true;
         operator.finish();
         world.await(takeover);
         world.run(Duration.ofMillis(1));
         outsiders.forEach(Outsider::awaitSession);
         return judge(world, outsiders);
+    }
+
+    /** A node that stalls beside a dead one is a second failure, and until it ends the dead one cannot lose its vote. */
+    private boolean mayStall() {
+        return !(isHealed && setting.chores().contains(Chore.OUTLIVE));
     }
 
     /** Small jumps can hit a majority of the clocks, and then kernels follow them. */
@@ -148,7 +155,7 @@ public final class RandomRun {
                         isRestored = true;
                         recorder.bugs.setActive(false);
                         World restored =
-                                start(setting.plan().startingAt(world.now()).restoring(backup));
+                                start(setting.plan(this::mayStall).startingAt(world.now()).restoring(backup));
                         List<Violation> violations = judge(restored, List.of());
                         recorder.bugs.setActive(setting.hasBugs());
                         return violations;

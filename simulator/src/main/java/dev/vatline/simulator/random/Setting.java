@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /**
  * Everything that decides one random run.
@@ -105,8 +106,8 @@ public record Setting(
     }
 
     /** A few stall their loop for longer than an election takes, or than it is excused. */
-    private long longestTurnNanos(SplittableRandom dice) {
-        if (seed % 2 == 0 && dice.nextInt(200) == 0) {
+    private long longestTurnNanos(SplittableRandom dice, boolean mayStall) {
+        if (seed % 2 == 0 && dice.nextInt(200) == 0 && mayStall) {
             return STALL_NANOS;
         }
         return dice.nextInt(4) == 0 ? SLOW_TURN_NANOS : QUICK_TURN_NANOS;
@@ -116,7 +117,7 @@ public record Setting(
         return REGIONS.subList(0, regions);
     }
 
-    Plan plan() {
+    Plan plan(BooleanSupplier mayStall) {
         SplittableRandom dice = new SplittableRandom(seed * 31);
         Plan plan = World.plan()
                 .seed(seed)
@@ -135,7 +136,7 @@ public record Setting(
         }
         if (hasSlowTurns()) {
             SplittableRandom times = new SplittableRandom(seed * 41);
-            plan.turnTimes(_ -> Duration.ofNanos(times.nextLong(longestTurnNanos(times))));
+            plan.turnTimes(_ -> Duration.ofNanos(times.nextLong(longestTurnNanos(times, mayStall.getAsBoolean()))));
         }
         if (hasFiniteProcessors()) {
             plan.costs(Costs.TWO_CORES);
