@@ -60,8 +60,12 @@ gathered, so a steady stream of middling entries could keep it behind for ever. 
 `FailoverTest` pins the lag, which fell from 127 entries to 60. Sending all that had gathered in one burst was tried first. Under loss and reordering a follower then
 never caught up in one of `MembersTest`'s cases, so that case may be near a limit of the design.
 
-Two things were read and not tested. A leader with an older map steers toward that map until it hears the new one. With three replicas that could cost a
-copy, as a lost disk does. And an old disk whose map an equally old keeper confirms could feed the newcomer of a move that has changed its destination.
+Two more suspicions were at first only read. Both proved true.
+
+| What went wrong | Rule now |
+|---|---|
+| A leader with an older map steered back toward it, and brought in a member that was about to delete its copy (`MembersTest`). | Followers report their map's version, and a leader moves nobody while one of them has a newer map. |
+| An old disk whose map an equally old keeper confirmed fed the newcomer of a move that had changed its destination (`MovesTest`). | A lone voter returns to the gate when a member that it never asked is leaving. |
 
 ## Wrong guesses
 

@@ -1,4 +1,4 @@
-# Mutation testing of the kernel
+# Mutation testing
 
 Random runs that pass say little until we know what they would have noticed. We ran PIT with its default mutators over
 the whole kernel, against the kernel module's own tests, with 300 of the 2,000 seeds. The tests on whole clusters do not run,

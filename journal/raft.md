@@ -1,26 +1,62 @@
-# What MicroRaft does, and what the log does around it
+# Raft: from a library to a core of our own
 
-MicroRaft was chosen because it runs in one thread, on a clock that we supply. Reading its source showed that several of
-its habits would cost us the targets. Each is worked around from outside, and only `Consensus`, `Models`, `RaftClock`
-and `Endpoint` import it.
+**The problem.** The first release could lose released batches during a move, with two partitions and no crash. MicroRaft commits on two of
+four voters. That is safe while the next election needs three. But a change of members takes effect when it is appended, so a cut-off leader
+with an uncommitted removal counts three voters, and wins with two that lack the commit. A written schedule lost batches in 50 of 50 seeds.
 
-| Its habit | What it would cost | What we do |
-|---|---|---|
-| `flush` blocks its thread | The kernel stops for every sync | It is told that nothing needs flushing. Votes and acknowledgments are held until they are synced, and nothing counts as committed until the leader has synced it too. |
-| One append in flight for each follower | Up to two round trips a commit: 160 ms between regions | `Feed` builds the appends and streams them. MicroRaft's own are dropped. A commit across regions takes 80 to 85 ms, however many overlap. |
-| An empty append to all after each commit | Twice the packets | Dropped with the rest. The commit index rides on the next packet. |
-| Appends are bounded by count, and it backs up one entry a round trip | Packets of any size; slow catching up | `Feed` counts bytes, and the follower suggests where to resume. |
-| Snapshots are lists of chunks, taken on its thread every so many entries | Gigabytes in the heap | Its snapshots are empty. Ours go outside it, and the follower then starts a new MicroRaft node on the result. |
-| Heartbeats in whole seconds | Slow failover | One of its seconds is 100 ms. |
-| A founder can never be added again, and a member stops when it replays its own removal | A drained node could not return | It is told of no founder but itself, and changes of members name nobody. |
+## Why 100,000 seeds missed it
 
-That leaves it elections, log matching, the commit rule and changes of members. Sending any true piece of the leader's
-log is safe in Raft, so `Feed` can affect speed but not safety. That was the argument, and the first bug below is the
-hole in it.
+- A group has four voters for about one commit of each move. The loss needs a partition in that moment, and another just as the next leader
+  is elected. Faults came at random times, tens of milliseconds apart or more.
+- The commit rule was the library's, and no test of ours looked at it.
+- On whole clusters, a lost entry showed only if a program had depended on it.
 
-## Bugs found by the random runs
+Now `FaultAimer` reads the replicas' packets, and strikes when a vote is granted, an election is won, members change, or a handover or a snapshot
+begins. After one fault it usually waits for the next election, and strikes again. `CommitCheck` demands that each leader begins with all that earlier
+ones committed. `RandomFaultsTest` puts the old quorum back in a copy of the code: storm 51 was the first to find it.
 
-A run is 40 random faults on one, three or five replicas, checked against a ledger of every batch. It takes about 20 ms.
+## Options
+
+| Option | Verdict |
+|---|---|
+| Demand three of four, from outside the library | Done first (c293990). It was one more workaround. |
+| Another library | Not tried. It would have to run on our clock and thread, stream appends and keep our files, and elections and commits were about to change. |
+| **A core with no I/O** | Chosen (65408eb). `Raft`, `LeaderState`, `FollowerState` and `FollowerProgress` came to 885 lines, and six classes of 837 went. No stored format changed. |
+
+MicroRaft had been left with elections, log matching, the commit rule and changes of members. All else was worked around:
+
+| Its habit | What it would have cost |
+|---|---|
+| `flush` blocks its thread | The kernel stops for every sync |
+| One append in flight for each follower | Up to two round trips a commit: 160 ms between regions, against 80 to 85 |
+| An empty append to all after each commit | Twice the packets |
+| Appends are bounded by count, and it backs up one entry a round trip | Packets of any size, and slow catching up |
+| Snapshots are lists of chunks, taken on its thread | Gigabytes in the heap |
+| Heartbeats in whole seconds | Slow failover |
+| A founder can never be added again | A drained node could not return |
+
+## How the core is tested
+
+| Test | Covers |
+|---|---|
+| [Scenarios](../log/src/test/scenarios/README.md) | Text files with their transcripts: figures 7 and 8 of the paper, competing changes, four voters, crossing polls |
+| `PartitionsTest` | Every change of one to four voters under every two partitions, and 1,000 random orders of packets, syncs and crashes |
+| [Mutation](mutation-testing.md#the-raft-core) | What those two would notice |
+| Storms | 40 random faults on whole replicas, checked against a ledger of every batch |
+
+## Raft's own rule was not enough
+
+Aimed faults then found a loss in the new core, in one of 50,000 runs. A leader of two voters promoted a learner. As the paper allows, it at once counted
+the learner's copies of earlier entries, and committed three that the other voter lacked. The learner never got its promotion. The leader came back with an old
+disk, and the only copy of those commits was then on a replica that could not stand.
+
+The paper assumes that no disk forgets, so its leader would have kept them. Here **an entry commits under new members only together with the change**, just as an earlier
+term's entry commits only with one of this term. Whoever counts toward a commit therefore knows that it votes. Entries that are in flight at a change wait for it, which is one round trip at most.
+Letting a learner's log set [the floor](rejoin-gate.md) was the other way, but nobody could then have been elected.
+
+## Bugs in the first design
+
+Storms found the first three, and reading the fourth.
 
 - **A feed outlived its term.** Its timer fired after the leader was deposed, and sent the next leader's entries under
   the old term. 4 runs in 3,000, caught only because the decoder checks the order of terms.
@@ -28,9 +64,6 @@ A run is 40 random faults on one, three or five replicas, checked against a ledg
   from one again, so a late part of the old snapshot was taken for part of the new. Epochs now belong to the term.
 - **The only log that could win never learned the term.** MicroRaft ignores the term in the answer to a poll, and the
   gate dropped the requests that would have told it.
-
-## Bugs found by reading
-
 - **A crash while catching up could stop a replica for good.** A frame recorded only the commit index from before it was
   written, so a restart could find more "uncommitted" entries than MicroRaft's ring holds. The random runs use tiny
   windows and could not reach it. It has a test that failed first.
@@ -39,7 +72,7 @@ A run is 40 random faults on one, three or five replicas, checked against a ledg
 
 ## Failover
 
-Simulated time from the leader's loss to the next commit, over 3,000 seeds.
+Simulated time from the leader's loss to the next commit, over 3,000 seeds, measured with MicroRaft. The core keeps these timeouts.
 
 | | Median | p99 | Worst |
 |---|---|---|---|

@@ -15,6 +15,27 @@ One step of the original design turned out to be unnecessary: forcing an electio
 replica has more than it does. The leader's stale count can commit only entries that it had when it answered, and those
 are under the replica's floor. Our feed simply backs up.
 
+## A restart beside a dead node
+
+Asking every voter had a price. With one node dead, a clean restart of another stopped its kernels until an override, which took a three-node cluster down.
+
+**Why it was missed.** It was known, and the manual called it the price of the gate. Random runs brought every node back before they demanded progress, and so never asked for it.
+
+| Option | Verdict |
+|---|---|
+| A clean stop leaves a mark that the disk is current | A copy of that disk has the mark too, and a crash leaves none. |
+| Wait some seconds, and then ask only a majority | An old disk and a follower that is behind are a majority. |
+| **The leader commits that the silent voter has left** | Chosen. The gate's rule stands, and the two that remain both have every commit. |
+
+A voter that is silent for three seconds is removed, if two would remain. It returns as a learner within a second of answering. The cost: if one of the two is then lost for good
+and the third returns, they need an override, since the third has no vote. Three voters would have gone on. A restart within those three seconds still waits.
+
+The wait was first three election timeouts. Those back off after faults, and a handover began the count again, so storms met a dead voter after six seconds. It is now fixed, and
+a leader with a silent voter does not hand over to the preferred one.
+
+On real processes, three times, one node of three was destroyed under load. Five seconds later the others were stopped and killed, singly and together, before and during `nodes replace`. Every kernel
+served within 0.7 to 3.3 s of each of the 15 restarts, with no override. In one run the command itself gave up: each new leader of the map takes nine seconds to learn who is alive, and it had 20 s in all. It now has a minute.
+
 ## The founding
 
 Two founders could elect a leader and commit while the third, which had answered them at the gate, had written nothing.

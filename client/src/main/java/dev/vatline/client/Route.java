@@ -75,7 +75,9 @@ final class Route {
     /** Whether it has chosen a kernel, and might choose another. */
     boolean hasOtherChoice() {
         String region = options.region();
-        return isPlaced() && options.kernel() == null && (region == null || seatsIn(region).size() > 1);
+        return isPlaced()
+                && options.kernel() == null
+                && (region == null || seatsIn(region).size() > 1);
     }
 
     /** Whether this node may be leading the session's kernel. */
@@ -129,7 +131,9 @@ final class Route {
     }
 
     private List<ClusterMap.Seat> seatsIn(String region) {
-        return map().kernels().stream().filter(seat -> seat.region().equals(region)).toList();
+        return map().kernels().stream()
+                .filter(seat -> seat.region().equals(region))
+                .toList();
     }
 
     private boolean isPlaced() {

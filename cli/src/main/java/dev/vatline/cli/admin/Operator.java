@@ -62,7 +62,9 @@ final class Operator implements AutoCloseable {
     void amend(Amendment amendment) {
         boolean needsCheckIns = amendment instanceof Amendment.Drain || amendment instanceof Amendment.Replace;
         AdminRequest request = new AdminRequest.Amend(amendment);
-        expect((needsCheckIns ? client.ask(request, CHECK_INS_PATIENCE) : client.ask(request)).join(), AdminReply.Done.class);
+        expect(
+                (needsCheckIns ? client.ask(request, CHECK_INS_PATIENCE) : client.ask(request)).join(),
+                AdminReply.Done.class);
     }
 
     AdminReply.Reports status() {

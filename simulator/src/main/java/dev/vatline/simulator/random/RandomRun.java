@@ -154,8 +154,9 @@ public final class RandomRun {
                     .map(backup -> {
                         isRestored = true;
                         recorder.bugs.setActive(false);
-                        World restored =
-                                start(setting.plan(this::mayStall).startingAt(world.now()).restoring(backup));
+                        World restored = start(setting.plan(this::mayStall)
+                                .startingAt(world.now())
+                                .restoring(backup));
                         List<Violation> violations = judge(restored, List.of());
                         recorder.bugs.setActive(setting.hasBugs());
                         return violations;

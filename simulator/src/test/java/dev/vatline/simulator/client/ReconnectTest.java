@@ -164,10 +164,14 @@ class ReconnectTest extends ClientTestBase {
                 .start();
         spread.node("west-0").losePower();
         spread.run(Duration.ofSeconds(6));
-        List<Address> all = Stream.of("west-0", "east-0", "south-0").map(Host::addressOf).toList();
+        List<Address> all =
+                Stream.of("west-0", "east-0", "south-0").map(Host::addressOf).toList();
         long startNanos = spread.nowNanos();
 
-        spread.clientProcess("late", "west", _ -> ClientOptions.of(all, null, World.TOKEN).inRegion("west"))
+        spread.clientProcess(
+                        "late",
+                        "west",
+                        _ -> ClientOptions.of(all, null, World.TOKEN).inRegion("west"))
                 .client()
                 .kernel();
 
