@@ -19,6 +19,7 @@ import dev.vatline.audit.cluster.Web;
 import dev.vatline.audit.vats.Actor;
 import dev.vatline.audit.vats.Inbox;
 import dev.vatline.audit.vats.Note;
+import dev.vatline.audit.vats.Outcome;
 import dev.vatline.audit.vats.Player;
 import dev.vatline.audit.vats.Target;
 import dev.vatline.audit.vats.Teller;
@@ -130,10 +131,7 @@ public final class BackupDrill {
             client.await(fill(client, again, CompletableFuture.completedFuture(1)), PATIENCE);
             stage.expect(Claim.RESTORED_SESSIONS, "the calls on a published object", unanswered, again);
 
-            IntStream.range(0, sent.get())
-                    .mapToObj(id -> send(client, id, MomentEvidence.AFTER_RESTORE))
-                    .toList()
-                    .forEach(result -> client.await(result, PATIENCE));
+            sendAgain(client);
             Target keyed = client.lookup(name + "/keyed", Target.class);
             keep(new MomentEvidence(answeredBefore, sentByEnd, sent.get(), client.await(keyed.read(), PATIENCE)));
         }
@@ -188,6 +186,17 @@ public final class BackupDrill {
                         () -> web.post(cluster.members().getFirst(), token, name, json),
                         reply -> !reply.callsForRetry())
                 .body();
+    }
+
+    /** A key that the backup has refuses a note with another stamp, and still answers its own. */
+    private void sendAgain(Client client) {
+        List<Promise<Integer>> results = IntStream.range(0, sent.get())
+                .mapToObj(id -> send(client, id, MomentEvidence.AFTER_RESTORE))
+                .toList();
+        for (int id = 0; id < results.size(); id++) {
+            boolean isKept = Stage.outcome(client, results.get(id)).equals(new Outcome("NOT_RUN", "KeyReused"));
+            client.await(isKept ? send(client, id, MomentEvidence.BEFORE_RESTORE) : results.get(id), PATIENCE);
+        }
     }
 
     private Promise<Integer> send(Client client, int id, long stamp) {
