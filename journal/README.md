@@ -22,12 +22,12 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 
 | Entry | Subject |
 |---|---|
-| [Raft](raft.md) | What MicroRaft does, and what is done around it |
+| [Raft](raft.md) | How a move lost commits, the core that replaced the library, and how it is tested |
 | [Commit cost](commit-cost.md) | Packets, syncs and wake-ups, with three choices built both ways |
 | [Unbatched hop](unbatched-hop.md) | What a chain spends over its floor, and a cache that held the compiler back |
 | [Checkpoints](checkpoints.md) | The overlay, and RocksDB under it |
 | [Disk faults](disk-faults.md) | The last frame, bad sectors, full disks, `noexec`, and a short `MANIFEST` |
-| [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks |
+| [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |
 
 ## Nodes and the network
 
@@ -70,7 +70,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Simulated world](simulated-world.md) | The production code in one thread, under a seed |
 | [Oracle](oracle.md) | A checker that knows only what programs did and saw |
 | [Bugs found by simulation](bugs-found-by-simulation.md) | What the seeds caught |
-| [Mutation testing](mutation-testing.md) | What the kernel's tests would have noticed |
+| [Mutation testing](mutation-testing.md) | What the tests of the kernel and of Raft would have noticed |
 | [Chaos](chaos.md) | Faults on real processes |
 | [The audit](audit.md) | Checking the promises without reading the code, and what that found |
 | [Changed tests](changed-tests.md) | Fault tests that were changed, and whether rightly |

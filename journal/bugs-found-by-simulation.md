@@ -36,6 +36,18 @@ predecessor may have run them. It now says that the outcome is unknown.
 |---|---|---|---|
 | Requests never end | After a drain, the operator's requests all failed, in 3 of 300 runs with operations | Each failed attempt moved one shared index on to the next address. Four requests at once over two addresses brought it back to the dead one every time | Each request moves on from its own address |
 
+## By faults aimed at elections, and a node left dead
+
+These were in the first 50,000 seeds after the Raft core was replaced. Each has a test that failed first.
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| Commits lost | A leader began without three entries | A learner counted toward a commit before it had its promotion | [It commits only with that entry](raft.md#rafts-own-rule-was-not-enough) |
+| A client never starts | Ten minutes with no session, beside one dead node | It chose its kernel again every five seconds, and a search past the dead node took longer | The wait starts at the choice, and doubles |
+| Time stands still | A kernel was five seconds behind | With one replica, a node started by the earlier of two clocks | [It waits](clocks.md) |
+
+A fourth was the test's fault: it demanded a restart beside a dead node although a second had stalled for most of the time since.
+
 ## By writing tests for mutants
 
 | | Symptom | Cause | Fix |

@@ -91,3 +91,18 @@ Most of the other survivors are boundaries, pacing and crowding, or change only 
 - A client's own promise names itself in `via` if it is passed and resolved in one request.
 - A second answer for a copy that is still in transit is discarded. No test reaches that line.
 - A release or a watch for something that its home has lost is counted as an anomaly.
+
+## The Raft core
+
+PIT ran over `log.raft` against that package's own tests, with no simulator, in a minute. It caught 452 of 493 at first, and 466 of 492 once these had tests.
+
+| Could be taken out unnoticed | Why |
+|---|---|
+| A candidate's vote for itself | No scenario had two candidates ask each other, and the random schedules never elected two leaders by it |
+| A deposed leader's refusal to append or send | The test's driver never kept an old leader, as a late timer does |
+| The refusal of a history that differs from what has committed | Only an override makes one |
+| The index in an entry of members | Nothing compared it with the entry's own |
+| A voter's new timeout, and no support for a poll in a term that has begun | They change only the time |
+
+Of the 26 left, 14 are in accessors and helpers that only code outside the core calls, and 8 move a boundary by one. Two are the check of a proposal's kind. The last two, the resignation of
+one of two leaders of a term, were given a test afterwards.
