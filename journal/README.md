@@ -16,6 +16,8 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Fitting the heap](heap.md) | Limits that follow from the heap, and what happens to a turn that fills it |
 | [Fairness](fairness.md) | What delayed bystanders, and reading ahead |
 | [Goodput](goodput.md) | Why it fell to a tenth and then stayed at half, and how the excess is kept at its source |
+| [Flow control](flow-control.md) | Grants, one window and one fair queue, in place of 22 mechanisms |
+| [Recovery](recovery.md) | The collapse after a cut, reproduced and taken apart in the simulator |
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 
 ## The log
