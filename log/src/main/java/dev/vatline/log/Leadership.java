@@ -17,6 +17,22 @@ public interface Leadership {
      */
     void commit(Runnable then);
 
+    /** Whether the voters are in several regions, so that a commit takes a round trip between two. */
+    boolean isSpread();
+
+    /**
+     * The follower that would learn of the next commit in the region of {@code destination}, sooner than this leader could
+     * tell it. {@link Replica#NOBODY} if there is none.
+     */
+    int releaserFor(int destination);
+
+    /**
+     * Has a follower that {@link #releaserFor} has just named {@linkplain Replica.Listener#release release} a packet when
+     * the next batch commits. If that follower lags, {@code fallback} runs some time after the commit. Like any packet, it
+     * may still be lost or sent twice.
+     */
+    void delegate(int releaser, byte[] packet, Runnable fallback);
+
     /** Whether so much is waiting to commit that the kernel should not run further ahead. */
     boolean isBacklogged();
 

@@ -8,6 +8,7 @@ import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Entry;
 import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Position;
+import dev.vatline.log.release.ReleaseSender;
 import dev.vatline.log.store.Batch;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Store;
@@ -36,6 +37,7 @@ final class Leading implements Leadership, Rows {
     private final LeaderState leader;
     private final LogWriter writer;
     private final Store store;
+    private final ReleaseSender releases;
     private final long backlogBytes;
     private final Runnable onProposed;
     private final Batch batch;
@@ -46,7 +48,8 @@ final class Leading implements Leadership, Rows {
     private boolean isHeld;
     private boolean hasEnded;
 
-    Leading(Feed.Source source, LeaderState leader, Runnable onProposed) {
+    Leading(Feed.Source source, LeaderState leader, ReleaseSender releases, Runnable onProposed) {
+ this.releases = releases;
         this.scope = source.scope();
         this.leader = leader;
         this.writer = source.writer();
@@ -77,10 +80,27 @@ final class Leading implements Leadership, Rows {
         if (!parts.isEmpty()) {
             commits++;
             freezeIfDue();
-            scope.run(onProposed);
         } else if (lastIndex() <= writer.commitIndex()) {
             scope.execute(this::release);
         }
+        if (releases.endBatch(lastIndex()) || !parts.isEmpty()) {
+            scope.run(onProposed);
+        }
+    }
+
+    @Override
+    public boolean isSpread() {
+        return releases.isSpread();
+    }
+
+    @Override
+    public int releaserFor(int destination) {
+        return hasEnded ? Replica.NOBODY : releases.releaserFor(destination);
+    }
+
+    @Override
+    public void delegate(int releaser, byte[] packet, Runnable fallback) {
+        releases.add(releaser, packet, fallback);
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
+import dev.vatline.log.raft.Message.Release;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Pledge;
@@ -24,6 +25,7 @@ import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.RejoinRules;
 import dev.vatline.log.rejoin.VoteFloor;
+import dev.vatline.log.release.ReleaseReceiver;
 import dev.vatline.log.store.Applier;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;
@@ -59,6 +61,7 @@ final class Member {
     private final RejoinRules rules;
     private final Raft raft;
     private final SnapshotReceiver snapshots;
+    private final ReleaseReceiver releases;
     private final Supplier<Readiness> readiness = this::readiness;
     private @Nullable Term term;
 
@@ -99,6 +102,7 @@ final class Member {
         rules = new RejoinRules(context.self(), writer, floor, context.wishes());
         raft = new Raft(context.self(), writer, context.peers(), rules, context.random());
         snapshots = new SnapshotReceiver(scope, context.peers(), new Generations(recovery, raft, installer));
+        releases = new ReleaseReceiver(writer, context.random(), context.listener()::release);
     }
 
     void start() {
@@ -139,9 +143,10 @@ final class Member {
             case Mismatch mismatch -> raft.receive(member, mismatch);
             case SnapshotProgress progress when term != null -> term.receive(member, progress);
             case SnapshotPart part when part.term() == raft.term() -> snapshots.receive(member, part);
-
+            case Release release -> releases.receive(member, release);
             case Election election -> raft.receive(member, election);
             case Ask ask -> {
+                releases.distrust(member);
                 Answer answer = answer(ask.nonce());
                 writer.afterSync(() -> context.peers().send(member, answer));
             }
@@ -284,6 +289,7 @@ final class Member {
         changeTerm();
         writer.committed(raft.commitIndex());
         noteIfRepaired();
+        releases.advance();
         if (term == null) {
             // The sync is what the leader waits for, so it runs while earlier entries are applied.
             writer.flush();
@@ -385,6 +391,6 @@ final class Member {
 
     private Readiness readiness() {
         boolean canLead = raft.mayStand() && !isApplyScheduled && !store.isFull();
-        return new Readiness(canLead, context.wishes().mapVersion());
+        return new Readiness(canLead, context.wishes().mapVersion(), releases.tokenFor(raft.leader()));
     }
 }

@@ -133,6 +133,11 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void setRegions(List<String> regions) {
+        context.wishes().setRegions(regions);
+    }
+
+    @Override
     public void setLeaving(List<Integer> members) {
         context.wishes().setLeaving(members);
     }

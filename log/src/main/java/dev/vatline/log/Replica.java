@@ -47,6 +47,9 @@ public interface Replica {
 
         /** Who this replica believes leads: a member, itself included, or {@link #NOBODY}. */
         void leaderChanged(int leader, int term);
+
+        /** The batch of a packet that the leader {@linkplain Leadership#delegate delegated} here has committed. */
+        default void release(int leader, byte[] packet) {}
     }
 
     /** Returns at once, and reads the disk away from the loop. */
@@ -94,6 +97,9 @@ public interface Replica {
 
     /** States which version of the cluster's map the members come from. A leader that is behind changes no member. */
     void setMapVersion(long version);
+
+    /** States each member's region, by its number. Where the voters span regions, so does every commit. */
+    void setRegions(List<String> regions);
 
     /** Names the members that the group is moving away from. They may still have its only history. */
     void setLeaving(List<Integer> members);

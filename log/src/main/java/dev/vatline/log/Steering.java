@@ -110,6 +110,7 @@ final class Steering {
         return followers(members.voters().size() > 2 ? members.all() : members.learners())
                 .filter(follower -> follower.silentTicks() >= ABSENCE_TICKS)
                 .filter(follower -> isMajorityWithout(follower, members, other -> !other.isSilent()))
+                .filter(follower -> keepsTwoRegions(follower, members))
                 .findFirst();
     }
 
@@ -147,7 +148,8 @@ final class Steering {
                 .filter(voter -> isUnwanted(voter.member()))
                 .max(Comparator.comparingLong(FollowerProgress::silentTicks))
                 .filter(voter -> hasTooMany || (voter.isSilent() && ready.isPresent() && voters > 2))
-                .filter(voter -> isMajorityWithout(voter, members, other -> other.steadyTicks() > 0));
+                .filter(voter -> isMajorityWithout(voter, members, other -> other.steadyTicks() > 0))
+                .filter(voter -> keepsTwoRegions(voter, members));
         if (unwanted.isPresent()) {
             change(() -> leader.remove(unwanted.get()));
         } else if (newcomer.isPresent() && members.learners().size() < LEARNERS) {
@@ -179,6 +181,15 @@ final class Steering {
             FollowerProgress follower = leader.follower(voter);
             return voter == self || (follower != null && test.test(follower));
         });
+    }
+
+    /** A group that is meant to span regions must not be left with two voters in one of them. */
+    private boolean keepsTwoRegions(FollowerProgress leaver, Members members) {
+        List<Integer> voters = members.without(members.index(), leaver.member()).voters();
+        return voters.size() > 2
+                || voters.equals(members.voters())
+                || desired.spanRegions(voters)
+                || !desired.spanRegions(desired.members());
     }
 
     private void handOver(Optional<FollowerProgress> candidate) {

@@ -8,6 +8,7 @@ import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Timing;
 import dev.vatline.log.rejoin.DesiredMembers;
+import dev.vatline.log.release.ReleaseSender;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class Term {
     private final Feed.Source source;
     private final LeaderState leader;
     private final LogWriter writer;
+    private final ReleaseSender releases;
     private List<FollowerProgress> fed = List.of();
     private List<Feed> feeds = List.of();
     private @Nullable Leading leading;
@@ -33,6 +35,8 @@ final class Term {
         this.source = source;
         this.leader = leader;
         this.writer = source.writer();
+        releases = new ReleaseSender(self, leader, writer, source.peers(), desired);
+        leader.setElsewhere(member -> desired.areApart(self, member));
     }
 
     int number() {
@@ -57,7 +61,7 @@ final class Term {
     }
 
     Leadership lead() {
-        leading = new Leading(source, leader, this::replicate);
+        leading = new Leading(source, leader, releases, this::replicate);
         steering = new Steering(self, desired, source, leader, leading);
         return leading;
     }
@@ -73,6 +77,7 @@ final class Term {
     void tick() {
         leader.setNeededAfter(neededAfter());
         feeds.forEach(Feed::tick);
+        releases.tick();
         if (leading != null) {
             leading.freezeIfDue();
         }
@@ -134,7 +139,7 @@ final class Term {
         refreshFeeds();
         Members members = writer.log().members();
         for (Feed feed : feeds) {
-            feed.setUrgent(isHandingOver() || isNeeded(feed, members));
+            feed.setUrgent(isHandingOver() || isNeeded(feed, members) || releases.waitsFor(feed.follower()));
         }
         // Sockets are written in this order, and the follower that is ahead is the likelier to answer first.
         for (Feed feed : feeds) {
@@ -148,6 +153,7 @@ final class Term {
             sentToAll = Math.min(sentToAll, feed.follower().sentIndex());
         }
         writer.evictThrough(sentToAll);
+        releases.send();
     }
 
     private void refreshFeeds() {
@@ -165,7 +171,9 @@ final class Term {
     private boolean isNeeded(Feed feed, Members members) {
         int ahead = 0;
         for (Feed other : feeds) {
-            if (members.voters().contains(other.follower().member()) && other.isAheadOf(feed)) {
+            int member = other.follower().member();
+            boolean canStandIn = desired.areApart(self, member) || !desired.areApart(self, feed.follower().member());
+            if (members.voters().contains(member) && canStandIn && other.isAheadOf(feed)) {
                 ahead++;
             }
         }

@@ -8,6 +8,7 @@ import dev.vatline.log.raft.Message.TakeOver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class LeaderState {
     private final long firstIndex;
     private List<FollowerProgress> followers = List.of();
     private List<Integer> guests = List.of();
+    private IntPredicate isElsewhere = _ -> false;
     private long commitIndex;
     private long neededAfter;
     private int lastEpoch;
@@ -77,6 +79,11 @@ public final class LeaderState {
     public void setGuests(List<Integer> replicas) {
         guests = replicas;
         refreshFollowers();
+    }
+
+    /** Names the members in other regions. While one of them votes, nothing commits in this region alone. */
+    public void setElsewhere(IntPredicate members) {
+        isElsewhere = members;
     }
 
     /** Sets the index after which followers are told to keep their logs, for the sake of others that are behind. */
@@ -157,7 +164,7 @@ public final class LeaderState {
      * its copies would be of no use if this replica's disk were lost.
      */
     void advanceCommit() {
-        long index = log.members().majorityIndex(this::syncedIndexOf);
+        long index = Math.min(log.members().majorityIndex(this::syncedIndexOf), indexElsewhere());
         if (index >= Math.max(firstIndex, log.members().index())) {
             commitIndex = Math.max(commitIndex, index);
         }
@@ -178,6 +185,19 @@ public final class LeaderState {
         if (!hasEnded && disk.isPledgeSynced()) {
             peers.send(member, new Append(term, epoch, previous, commitIndex, neededAfter, entries));
         }
+    }
+
+    /** How far another region has the log. During a move, two of three voters can be in this one. */
+    private long indexElsewhere() {
+        long index = 0;
+        boolean hasVoter = false;
+        for (FollowerProgress follower : followers) {
+            if (isElsewhere.test(follower.member())) {
+                index = Math.max(index, follower.syncedIndex());
+                hasVoter |= log.members().voters().contains(follower.member());
+            }
+        }
+        return hasVoter ? index : Long.MAX_VALUE;
     }
 
     private long syncedIndexOf(int member) {

@@ -33,10 +33,14 @@ public sealed interface Message {
      *
      * @param canLead whether it would take over if it were asked
      * @param mapVersion the version of the cluster's map that its node has
+     * @param token what a {@link Release} must quote
      */
-    record Readiness(boolean canLead, long mapVersion) {
-        public static final Readiness UNKNOWN = new Readiness(false, 0);
+    record Readiness(boolean canLead, long mapVersion, long token) {
+        public static final Readiness UNKNOWN = new Readiness(false, 0, 0);
     }
+
+    /** The leader has synced a batch of its own term. The follower is to release these packets once it has too. */
+    record Release(Position batch, long token, List<byte[]> packets) implements Message {}
 
     /** A follower lacks the entry at {@code index}, and suggests where the leader should try next. */
     record Mismatch(int term, int epoch, long index, long suggestedIndex) implements Message {}

@@ -11,11 +11,13 @@ import dev.vatline.log.raft.Message.Ballot;
 import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Message.Mismatch;
 import dev.vatline.log.raft.Message.Readiness;
+import dev.vatline.log.raft.Message.Release;
 import dev.vatline.log.raft.Message.Round;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Message.TakeOver;
 import java.util.ArrayList;
+import java.util.List;
 
 /** The binary form of a {@link Message}. Its first byte has the format's version above the kind of message. */
 public final class Packets {
@@ -32,7 +34,8 @@ public final class Packets {
                         .number(matched)
                         .number(synced)
                         .flag(readiness.canLead())
-                        .number(readiness.mapVersion());
+                        .number(readiness.mapVersion())
+.number(readiness.token());
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 start(2).number(term).number(epoch).number(index).number(suggested);
             case Canvass(int term, Round round, Position last) ->
@@ -50,6 +53,8 @@ public final class Packets {
                         .bytes(bytes);
             case SnapshotProgress(int term, int epoch, long taken) ->
                 start(9).number(term).number(epoch).number(taken);
+            case Release(Position batch, long token, List<byte[]> packets) ->
+                batch.encode(start(10)).number(token).list(packets, (packet, to) -> to.bytes(packet));
         };
         return out.finish();
     }
@@ -70,7 +75,7 @@ public final class Packets {
         }
         return switch (first & 0xF) {
             case 0 -> decodeAppend(in);
-            case 1 -> new Appended(in.count(), in.count(), index(in), index(in), new Readiness(in.flag(), in.number()));
+            case 1 -> new Appended(in.count(), in.count(), index(in), index(in), new Readiness(in.flag(), in.number(), in.number()));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
             case 3 -> new Canvass(in.count(), round(in.below(3)), Position.decode(in));
             case 4 -> new Ballot(in.count(), in.flag(), in.flag());
@@ -79,6 +84,7 @@ public final class Packets {
             case 7 -> decodeAnswer(in);
             case 8 -> new SnapshotPart(in.count(), in.count(), index(in), in.flag(), in.bytes());
             case 9 -> new SnapshotProgress(in.count(), in.count(), index(in));
+            case 10 -> new Release(Position.decode(in), in.number(), in.list(Decoder::bytes));
             default -> throw Decoder.unknown("replica's packet", first);
         };
     }

@@ -9,6 +9,7 @@ public final class DesiredMembers {
     private List<Integer> members = List.of();
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
+    private List<String> regions = List.of();
     private int preferredLeader = Replica.NOBODY;
     private long mapVersion;
     private boolean mayFound = true;
@@ -46,6 +47,25 @@ public final class DesiredMembers {
 
     public void setRemoved(Set<Integer> members) {
         removed = Set.copyOf(members);
+    }
+
+    public void setRegions(List<String> regions) {
+        this.regions = regions;
+    }
+
+    /** Whether two members are known to be in different regions. */
+    public boolean areApart(int one, int other) {
+        return Math.max(one, other) < regions.size() && !regions.get(one).equals(regions.get(other));
+    }
+
+    /** Whether some of these members are in different regions. */
+    public boolean spanRegions(List<Integer> some) {
+        for (int i = 1; i < some.size(); i++) {
+            if (areApart(some.getFirst(), some.get(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean mayFound() {

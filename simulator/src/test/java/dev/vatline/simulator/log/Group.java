@@ -27,7 +27,12 @@ final class Group {
     final List<Machine> machines = new ArrayList<>();
     final Ledger ledger;
     final Set<List<Integer>> blocked = new HashSet<>();
+
+    /** Machines whose packets are now held up for as long as two seconds, and overtaken. */
+    final Set<Integer> late = new HashSet<>();
+
     List<Integer> wanted;
+    List<String> regions = List.of();
     long mapVersion;
     long delayNanos = 100_000;
     long jitterNanos = 50_000;
@@ -101,8 +106,10 @@ final class Group {
         for (long timeout = 200_000_000; random.nextDouble() < segmentLoss; timeout *= 2) {
             dueNanos += timeout;
         }
-        // Packets overtake each other only in weather that loses them too.
-        if (loss == 0 || !isLossy.test(link)) {
+        if (late.contains(from)) {
+            dueNanos += random.nextLong(2_000_000_000);
+        } else if (loss == 0 || !isLossy.test(link)) {
+            // Packets overtake each other only in weather that loses them too.
             dueNanos = linkFreeNanos.merge(link, dueNanos, Math::max);
         }
         timeline.at(dueNanos, () -> machine(to).deliver(from, packet));

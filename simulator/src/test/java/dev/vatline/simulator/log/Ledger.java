@@ -34,6 +34,7 @@ final class Ledger {
     }
 
     int valueBytes = 200;
+    long releasedElsewhere;
 
     private final RandomGenerator random;
     private final List<Version> versions = new ArrayList<>();
@@ -82,13 +83,23 @@ final class Ledger {
         return version;
     }
 
+    /** A follower has let a packet of this batch go, so the batch must never be lost. */
+    void releaseElsewhere(int name) {
+        keep(versions.get(name));
+        releasedElsewhere++;
+    }
+
     void release(Version version) {
+        keep(version);
+        released++;
+    }
+
+    private void keep(Version version) {
         // A paused leader can release late what it had committed in time.
         assertThat(version.descendsFrom(committed) || committed.descendsFrom(version))
                 .as("batch %d keeps batch %d", version.name, committed.name)
                 .isTrue();
         committed = version.depth > committed.depth ? version : committed;
-        released++;
     }
 
     Version write(Version parent, Rows rows) {

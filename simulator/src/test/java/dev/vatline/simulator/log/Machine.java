@@ -12,6 +12,7 @@ import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.UnreadableException;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** One simulated machine, with a replica that writes to the ledger when it leads. */
@@ -75,6 +76,7 @@ final class Machine implements Replica.Listener {
 
     void readMap() {
         replica.setMembers(group.wanted);
+        replica.setRegions(group.regions);
         replica.setMapVersion(group.mapVersion);
     }
 
@@ -109,6 +111,7 @@ final class Machine implements Replica.Listener {
             Ledger.Version written = group.ledger.write(version, leadership.rows());
             version = written;
             waiting++;
+            delegate(written);
             leadership.commit(() -> {
                 waiting--;
                 group.ledger.release(written);
@@ -116,6 +119,22 @@ final class Machine implements Replica.Listener {
         } catch (DamageException | UnreadableException e) {
             version = null;
         }
+    }
+
+    /** Sends the batch's name to a random region, if a follower can release it there. */
+    private void delegate(Ledger.Version written) {
+        int releaser = group.regions.isEmpty()
+                ? Replica.NOBODY
+                : leadership.releaserFor(group.random.nextInt(group.regions.size()));
+        if (releaser != Replica.NOBODY) {
+            byte[] packet = ByteBuffer.allocate(4).putInt(written.name()).array();
+            leadership.delegate(releaser, packet, () -> release(id, packet));
+        }
+    }
+
+    @Override
+    public void release(int leader, byte[] packet) {
+        group.ledger.releaseElsewhere(ByteBuffer.wrap(packet).getInt());
     }
 
     @Override

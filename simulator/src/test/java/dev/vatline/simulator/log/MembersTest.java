@@ -41,6 +41,30 @@ final class MembersTest {
         group.checkEveryReplica();
     }
 
+    /** With one region lost and the leader moving, two of the three voters are in its region. */
+    @Test
+    void nothingCommitsInOneRegionAlone() {
+        Group group = Group.started(4, 3, LogTuning.TINY);
+        group.regions = List.of("east", "west", "south", "east", "west");
+        group.machine(2).destroy();
+        group.run(5000);
+        group.want(List.of(3, 1, 2));
+        group.machine(3).start();
+        group.await("the newcomer's vote", () -> group.leader().status().voters().equals(List.of(0, 1, 3)));
+        group.commit(10);
+
+        group.isolate(1);
+        long released = group.ledger.released();
+        for (int second = 0; second < 10; second++) {
+            group.machines.forEach(Machine::write);
+            group.run(1000);
+        }
+        assertThat(group.ledger.released()).isEqualTo(released);
+
+        group.blocked.clear();
+        group.commit(10);
+    }
+
     @Test
     void aLoneReplicaMovesAndThenGrowsToThree() {
         Group group = Group.started(3, 1, LogTuning.TINY);

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Seeded runs of every fault that the log promises to survive. Set {@code -Dlog.seeds=FROM-TO} for more. */
 final class RandomFaultsTest {
@@ -44,6 +46,19 @@ final class RandomFaultsTest {
     @Test
     void aRestartThatWaitsForADeadMemberWouldBeFound() throws ReflectiveOperationException {
         assertThat(firstSymptom(OldFaults.waitsForTheDead())).contains("beside the dead member");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ReleaseSender, isSynced",
+        "ReleaseSender, isMajorityWith",
+        "ReleaseReceiver, isSynced",
+        "ReleaseReceiver, isTrusted"
+    })
+    void aFollowerThatReleasesWithoutARuleWouldBeFound(String type, String rule) throws ReflectiveOperationException {
+        Ablation always = new Ablation(
+                "dev.vatline.log.release." + type, rule, code -> code.iconst_1().ireturn());
+        assertThat(firstSymptom(always)).containsAnyOf("is on the branch of", "keeps batch");
     }
 
     @Test

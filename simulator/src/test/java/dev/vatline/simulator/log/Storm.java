@@ -10,9 +10,12 @@ import dev.vatline.simulator.machine.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /** One run of random faults under load, after which everything is healed and progress is demanded. */
 final class Storm {
@@ -37,7 +40,14 @@ final class Storm {
     Storm(long seed) {
         random = new SplittableRandom(seed);
         int replicas = List.of(1, 3, 3, 3, 3, 3, 5).get(random.nextInt(7));
-        group = new Group(random.nextLong(), replicas, replicas == 1 ? 1 : replicas + 2, LogTuning.TINY);
+        boolean isSpread = replicas > 1 && seed % 2 == 1;
+        int machines = replicas == 1 ? 1 : isSpread ? 2 * replicas : replicas + 2;
+        group = new Group(random.nextLong(), replicas, machines, LogTuning.TINY);
+        if (isSpread) {
+            group.regions = IntStream.range(0, machines)
+                    .mapToObj(id -> "region " + id % replicas)
+                    .toList();
+        }
         group.delayNanos = random.nextInt(4) == 0 ? 40_000_000 : 100_000;
         for (Machine machine : group.machines) {
             machine.disk.setSyncNanos(0, random.nextInt(4) == 0 ? 30_000_000 : 1_000_000);
@@ -52,6 +62,8 @@ final class Storm {
             commits.sent(message);
             if (aimer.sent(message, aim).isPresent()) {
                 aimAt(link);
+            } else if (message instanceof Message.Release && random.nextDouble() < aim / 100) {
+                group.timeline.after(0, () -> forgetBehindLatePackets(group.machine(link.getFirst())));
             }
         };
     }
@@ -160,6 +172,23 @@ final class Storm {
         });
     }
 
+    /** The leader's last packets are held up until after it has come back, perhaps with an old disk. */
+    private void forgetBehindLatePackets(Machine leader) {
+        if (aim == 0 || !isFounded || harmed != null || !leader.isUp() || leader.process.isPaused()) {
+            return;
+        }
+        harmed = leader;
+        SimulatedDisk.Image image = leader.disk.copy();
+        group.late.add(leader.id);
+        leader.write();
+        group.timeline.after(random.nextLong(40_000_000), () -> {
+            group.late.remove(leader.id);
+            leader.kill();
+            leader.disk.restore(image);
+            leader.start();
+        });
+    }
+
     private int anyMember() {
         List<Integer> members = group.machines.stream()
                 .filter(Machine::isUp)
@@ -229,6 +258,8 @@ final class Storm {
         List<Integer> all = new ArrayList<>(
                 group.machines.stream().map(machine -> machine.id).toList());
         Collections.shuffle(all, random);
+        Set<String> taken = new HashSet<>();
+        all.removeIf(id -> !group.regions.isEmpty() && !taken.add(group.regions.get(id)));
         group.want(List.copyOf(all.subList(0, group.founders.size())));
     }
 

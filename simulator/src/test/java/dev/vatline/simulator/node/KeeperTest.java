@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Rows;
 import dev.vatline.log.Leadership;
+import dev.vatline.log.Replica;
 import dev.vatline.log.store.View;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Charter;
@@ -38,6 +39,21 @@ class KeeperTest implements MapLeader.Outlet {
         @Override
         public void confirm(Runnable then) {
             then.run();
+        }
+
+        @Override
+        public boolean isSpread() {
+            return false;
+        }
+
+        @Override
+        public int releaserFor(int destination) {
+            return Replica.NOBODY;
+        }
+
+        @Override
+        public void delegate(int releaser, byte[] packet, Runnable fallback) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -1,0 +1,95 @@
+package dev.vatline.log.release;
+
+import dev.vatline.log.raft.Message.Release;
+import dev.vatline.log.raft.Persistence;
+import dev.vatline.log.raft.Position;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * A follower's side: keeps packets until it has synced their batch. The leader had synced it already, and the two are a
+ * majority, so it has then committed.
+ *
+ * <p>The leader's copy may be gone by then. Lee syncs a batch, sends it, and restarts on an old disk. Fay answers Lee's
+ * rejoin check, and only then reads the batch. Lee could now help elect a replica that lacks it. So Fay gives each leader a
+ * <em>token</em>, takes it back when she answers that member's check, and releases only what quotes the present one.
+ */
+public final class ReleaseReceiver {
+    /** Past this, packets are dropped. The leader releases them too when a follower is that far behind. */
+    private static final long MOST_WAITING_BYTES = 8 << 20;
+
+    private static final int MESSAGE_OVERHEAD_BYTES = 128;
+
+    private record Waiting(int leader, Release release, long bytes) {}
+
+    private final Persistence disk;
+    private final RandomGenerator random;
+    private final BiConsumer<Integer, byte[]> outlet;
+    private final Map<Integer, Long> tokens = new HashMap<>();
+    private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private long waitingBytes;
+
+    /** @param outlet takes each packet that may leave, with the leader that made it */
+    public ReleaseReceiver(Persistence disk, RandomGenerator random, BiConsumer<Integer, byte[]> outlet) {
+        this.disk = disk;
+        this.random = random;
+        this.outlet = outlet;
+    }
+
+    public long tokenFor(int leader) {
+        return tokens.computeIfAbsent(leader, _ -> random.nextLong());
+    }
+
+    /** Says that a member has restarted, and may have forgotten what it synced. */
+    public void distrust(int member) {
+        tokens.remove(member);
+    }
+
+    public void receive(int leader, Release release) {
+        long bytes = MESSAGE_OVERHEAD_BYTES;
+        for (byte[] packet : release.packets()) {
+            bytes += packet.length;
+        }
+        if (waitingBytes < MOST_WAITING_BYTES) {
+            waiting.add(new Waiting(leader, release, bytes));
+            waitingBytes += bytes;
+        }
+    }
+
+    /** Releases the packets whose batches are now synced here. */
+    public void advance() {
+        while (!waiting.isEmpty()) {
+            Waiting next = waiting.element();
+            Position batch = next.release.batch();
+            boolean isValid = isOfThisTerm(batch) && isTrusted(next);
+            if (isValid && !isSynced(batch)) {
+                return;
+            }
+            waitingBytes -= waiting.remove().bytes;
+            if (isValid) {
+                next.release.packets().forEach(packet -> outlet.accept(next.leader, packet));
+            }
+        }
+    }
+
+    private boolean isTrusted(Waiting waiter) {
+        return waiter.release.token() == tokenFor(waiter.leader);
+    }
+
+    /** Copies prove a commit only in the leader's own term. In a later one, this replica may have voted without the batch. */
+    private boolean isOfThisTerm(Position batch) {
+        return batch.term() == disk.pledge().term();
+    }
+
+    /** The log is the present leader's from any entry of that leader's term backward. */
+    private boolean isSynced(Position batch) {
+        return batch.index() <= disk.syncedIndex()
+                && disk.log()
+                                .position(Math.max(batch.index(), disk.log().base().index()))
+                                .term()
+                        == batch.term();
+    }
+}
