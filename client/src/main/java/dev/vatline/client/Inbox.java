@@ -13,11 +13,13 @@ final class Inbox {
     private final Holdings holdings;
     private final Exports exports;
     private final Deliveries deliveries;
+    private final Previews previews;
     private final List<Event.Told> following = new ArrayList<>();
     private final List<Event> first = new ArrayList<>(1);
     private int awaited;
 
-    Inbox(Holdings holdings, Exports exports, Deliveries deliveries) {
+    Inbox(Holdings holdings, Exports exports, Deliveries deliveries, Previews previews) {
+ this.previews = previews;
         this.holdings = holdings;
         this.exports = exports;
         this.deliveries = deliveries;
@@ -34,6 +36,17 @@ final class Inbox {
         showIfComplete();
     }
 
+    /** Shows the previews that no event stands before. */
+    void showPreviews(long eventsSeen) {
+        for (Event.Told told = previews.next(eventsSeen); told != null; told = previews.next(eventsSeen)) {
+            Held promise = holdings.find(told.promise());
+            if (promise != null && promise.outcome() == null) {
+                previews.shown(told);
+                settle(promise, told, acquire(told.outcome().references()));
+            }
+        }
+    }
+
     void deliver(Event.Deliver deliver) {
         first.add(deliver);
         awaited = deliver.following();
@@ -47,7 +60,7 @@ final class Inbox {
         Event event = first.removeFirst();
         List<Held> surplus = new ArrayList<>(0);
         if (event instanceof Event.Told told) {
-            List<Held> inside = acquire(told.outcome().references());
+            List<Held> inside = acquire(told);
             settleFollowing(surplus);
             settle(told, inside, surplus);
         } else if (event instanceof Event.Deliver deliver) {
@@ -70,7 +83,7 @@ final class Inbox {
             return;
         }
         List<List<Held>> insides = following.stream()
-                .map(told -> acquire(told.outcome().references()))
+                .map(this::acquire)
                 .toList();
         for (int i = following.size() - 1; i >= 0; i--) {
             settle(following.get(i), insides.get(i), surplus);
@@ -83,8 +96,12 @@ final class Inbox {
         Held promise = holdings.find(told.promise());
         if (promise == null || promise.outcome() != null) {
             surplus.addAll(inside);
-            return;
+        } else {
+            settle(promise, told, inside);
         }
+    }
+
+    private void settle(Held promise, Event.Told told, List<Held> inside) {
         Outcome outcome = told.outcome();
         promise.claim.request = 0; // The kernel has it, even if it is pacing this client by holding back "saved".
         promise.inside = inside;
@@ -93,6 +110,18 @@ final class Inbox {
         if (!promise.shared) {
             holdings.retire(promise.claim);
         }
+    }
+
+    /** An event's references were counted already if it was previewed. */
+    private List<Held> acquire(Event.Told told) {
+        Outcome previewed = previews.confirm(told.promise());
+        if (previewed == null) {
+            return acquire(told.outcome().references());
+        }
+        if (!previewed.equals(told.outcome())) {
+            throw new IllegalStateException("the cluster has lost history: a promise has settled in two ways");
+        }
+        return List.of();
     }
 
     /** Counts one more copy of each name. */

@@ -8,6 +8,7 @@ import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ final class Session implements Line.Owner {
     private final Leases leases = new Leases();
     private final Receipts receipts = new Receipts();
     private final Outbox outbox = new Outbox();
+    private final Previews previews = new Previews();
 
     private final ArrayDeque<Work> unbound = new ArrayDeque<>();
     private final Binder binder;
@@ -70,7 +72,7 @@ final class Session implements Line.Owner {
         scope = new ClientScope(intake, environment.threads(), environment.random());
         deliveries = new Deliveries(scope, environment.threads().objects());
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake);
-        inbox = new Inbox(scope.holdings, scope.exports, deliveries);
+        inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews);
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
         route = new Route(options, environment.random());
         line = new Line(environment, options, route, this);
@@ -146,6 +148,7 @@ final class Session implements Line.Owner {
     public void opened() {
         attached = false;
         mayExist = true;
+        previews.connectionOpened();
         line.send(List.of(
                 new FromClient.Attach(name, options.session() != null, incarnation, resuming, receipts.seen())));
     }
@@ -196,6 +199,7 @@ final class Session implements Line.Owner {
                         handle(event);
                     }
                 }
+                case ToClient.Preview preview -> previews.add(preview);
                 case ToClient.Displaced _ -> {
                     line.reopen();
                     return;
@@ -206,6 +210,7 @@ final class Session implements Line.Owner {
                 }
             }
         }
+        inbox.showPreviews(receipts.seen());
         pump();
     }
 
@@ -318,8 +323,9 @@ final class Session implements Line.Owner {
         if (!leaving && (due || scope.holdings.debtCount() >= LAZY_RELEASES)) {
             release();
         }
-        while (outbox.hasUnsent() || (!holdsEvents && receipts.isOwed(due))) {
-            List<FromClient> packet = outbox.takePacket();
+        boolean mayRequest = previews.allowsRequests();
+        while ((mayRequest && outbox.hasUnsent()) || (!holdsEvents && receipts.isOwed(due))) {
+            List<FromClient> packet = mayRequest ? outbox.takePacket() : new ArrayList<>();
             if (!holdsEvents && receipts.isOwed(true)) {
                 packet.add(receipts.acknowledge());
             }

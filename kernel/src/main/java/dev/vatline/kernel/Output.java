@@ -11,4 +11,7 @@ public sealed interface Output {
 
     /** Must arrive in order, unless the connection closes. */
     record ForClient(long connection, byte[] packet) implements Output {}
+
+    /** For a client, and true whether or not the batch commits. It may leave at once. */
+    record Preview(long connection, byte[] packet) implements Output {}
 }

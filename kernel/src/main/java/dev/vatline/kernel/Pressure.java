@@ -22,6 +22,11 @@ public interface Pressure {
     /** Hears of each task's cost, which is zero unless it turned out to be heavy. */
     default void didHeavyWork(long costNanos) {}
 
+    /** Whether a commit takes so long that clients should be sent what is certain before it. */
+    default boolean wantsPreviews() {
+        return false;
+    }
+
     /** What has been put out for one client, and is waiting for its socket. */
     default long unwrittenBytes(long connection) {
         return 0;

@@ -90,7 +90,7 @@ final class Shard implements PeerRouter.Listener {
         IntPredicate hasGroup = group -> Charter.loopOf(group, machine.loops().size()) == number;
         control.watch(peers.channels(), hasGroup);
         replicas = new Replicas(loop, self, hasGroup, outlet::mayFound, (group, reopen) -> {
-            LogTransport transport = new LogTransport(group, peers.channels(), control);
+            LogTransport transport = peers.transportFor(group, control);
             Replica.Identity identity =
                     new Replica.Identity(group, self.id(), self.charter().firstMembers(group), seeds.nextLong());
             return new ReplicaHost(
@@ -196,6 +196,7 @@ final class Shard implements PeerRouter.Listener {
                 + switch (message) {
                     case LinkPacket link -> link.packet().length;
                     case PeerMessage.Replication replication -> replication.packet().length;
+                    case PeerMessage.ReplicationCopy copy -> copy.packets().stream().mapToInt(packet -> packet.length).sum();
                     default -> 0;
                 };
         if (handedBytes.get() < MAX_HANDED_BYTES) {

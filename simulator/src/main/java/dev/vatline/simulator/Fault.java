@@ -27,7 +27,7 @@ public enum Fault {
     BLACKOUT,
     FULL_DISK,
     FAILED_SYNC,
-    /** A node comes back with an empty disk. */
+    /** A node comes back with an empty disk. Where replicas are spread, it is often a whole region that does. */
     DESTROY,
     /** A node comes back with its disk as it was earlier. */
     OLD_DISK,

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Random faults, which overlap, until the world {@linkplain World#heal heals}. It stays within what the system promises
- * to survive: synced data is lost only where there are three replicas, and only on one node until that has caught up.
+ * to survive: synced data is lost only where there are three replicas, and only one replica's until that has caught up.
  */
 public final class FaultSchedule {
     public static final long MAX_CLOCK_JUMP_MILLIS = 60_000;
@@ -50,7 +50,7 @@ public final class FaultSchedule {
     private final RandomGenerator random;
     private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
     private final Map<Integer, Cut> divisions = new HashMap<>();
-    private @Nullable SimulatedNode damaged;
+    private List<SimulatedNode> damaged = List.of();
     private @Nullable SimulatedNode misclocked;
     private boolean isDamagePending;
     private boolean isStopped;
@@ -93,7 +93,7 @@ public final class FaultSchedule {
         Map<Integer, CommitCheck> checks = new HashMap<>();
         network.tap((from, to, packet) -> {
             if (PeerMessage.isDatagram(packet)
-                    && PeerMessage.decode(packet) instanceof PeerMessage.Replication(int group, byte[] inner)) {
+                    && PeerMessage.decode(packet) instanceof PeerMessage.Replication(int group, long _, byte[] inner)) {
                 Message message = Packets.decode(inner);
                 checks.computeIfAbsent(group, _ -> new CommitCheck()).sent(message);
                 aimers.computeIfAbsent(group, _ -> new FaultAimer(random))
@@ -154,7 +154,7 @@ public final class FaultSchedule {
     }
 
     private boolean mayLoseData() {
-        return !isDamagePending && (damaged == null || damaged.hasCaughtUp());
+        return !isDamagePending && damaged.stream().allMatch(SimulatedNode::hasCaughtUp);
     }
 
     private void inject(Fault kind, SimulatedNode node) {
@@ -179,7 +179,7 @@ public final class FaultSchedule {
             }
             case FULL_DISK -> during(() -> node.fillDisk(true), () -> node.fillDisk(false));
             case FAILED_SYNC -> during(() -> node.failSyncs(true), () -> node.failSyncs(false));
-            case DESTROY -> damage(node, SimulatedNode::destroy);
+            case DESTROY -> destroy(node);
             case CORRUPT -> damage(node, SimulatedNode::corruptDisk);
             case OLD_DISK -> {
                 SimulatedDisk.Image image = node.saveDisk();
@@ -200,8 +200,26 @@ public final class FaultSchedule {
         }
     }
 
+    private void destroy(SimulatedNode node) {
+        String region = node.host().region();
+        boolean isRegion = isSurvivable(region) && random.nextBoolean();
+        List<SimulatedNode> victims = isRegion ? List.copyOf(world.nodesIn(region)) : List.of(node);
+        victims.forEach(victim -> damage(victim, SimulatedNode::destroy));
+        damaged = victims;
+    }
+
+    /** Whether no group has two replicas in a region, as one has there while it moves. */
+    private boolean isSurvivable(String region) {
+        return world.nodes().stream().allMatch(SimulatedNode::isUp)
+                && world.nodes().stream().map(SimulatedNode::charter).allMatch(charter -> charter.seats().stream()
+                        .allMatch(seat -> seat.holders().stream()
+                                        .filter(holder -> charter.map().node(holder).region().equals(region))
+                                        .count()
+                                == 1));
+    }
+
     private void damage(SimulatedNode node, Consumer<SimulatedNode> harm) {
-        damaged = node;
+        damaged = List.of(node);
         isDamagePending = false;
         during(() -> harm.accept(node), node::restart);
     }

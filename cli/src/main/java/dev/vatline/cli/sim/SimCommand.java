@@ -44,6 +44,9 @@ public final class SimCommand implements Callable<Integer> {
             description = "Nodes in each cluster. Otherwise the seed picks 2 to 9.")
     private @Nullable Integer nodes;
 
+    @Option(names = "--spread", description = "Give every cluster three regions, with a replica of each kernel in each.")
+    private boolean spread;
+
     @Option(names = "--threads", paramLabel = "N", description = "How many runs go on at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -63,19 +66,19 @@ public final class SimCommand implements Callable<Integer> {
         Usage.require(
                 spec, nodes == null || (nodes >= 1 && nodes <= MOST_NODES), "--nodes must be from 1 to " + MOST_NODES);
         Usage.require(spec, !story || runs == 1, "--story needs --runs 1");
+        Usage.require(spec, !spread || nodes == null, "--spread chooses its own number of nodes");
         silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
-        OptionalInt size = nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes);
-        Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(Setting.of(each, size)), this::showProgress);
+        Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(setting(each)), this::showProgress);
         if (story) {
-            Verdict verdict = RandomRun.of(Setting.of(seed, size));
+            Verdict verdict = RandomRun.of(setting(seed));
             out.print(Story.tell((shrink && verdict.failed() ? verdict.shrunk() : verdict).history()));
         }
         for (Verdict example : tally.examples().stream().limit(MOST_EXPLAINED).toList()) {
             out.printf(
                     "Seed %d fails. To run it again: vatline sim --runs 1 --seed %1$d%s%n%s%n",
                     example.setting().seed(),
-                    nodes == null ? "" : " --nodes " + nodes,
+                    spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes,
                     shrink ? example.shrunk() : example);
         }
         out.println(
@@ -94,6 +97,12 @@ public final class SimCommand implements Callable<Integer> {
     /** Simulated nodes complain of every fault, and their lines could not be told apart. */
     static void silenceNodes() {
         System.setProperty("org.slf4j.simpleLogger.log.dev.vatline", "off");
+    }
+
+    private Setting setting(long ofSeed) {
+        return spread
+                ? Setting.spread(ofSeed)
+                : Setting.of(ofSeed, nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes));
     }
 
     private void showProgress(Tally tally) {

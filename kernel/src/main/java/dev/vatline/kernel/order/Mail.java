@@ -10,8 +10,12 @@ public sealed interface Mail {
     /** A call that has passed the gate. */
     record Delivery(Call call) implements Mail {}
 
-    /** The answer to the vat's watch on a promise. */
-    record Told(long promise, long ticket, Answer answer) implements Mail {}
+    /**
+     * The answer to the vat's watch on a promise.
+     *
+     * @param isCertain whether it is known to have committed in another kernel. This is not stored.
+     */
+    record Told(long promise, long ticket, Answer answer, boolean isCertain) implements Mail {}
 
     /** One of the vat's objects had a count of zero. */
     record Unheld(long object) implements Mail {}
@@ -38,7 +42,7 @@ public sealed interface Mail {
         int tag = in.tag();
         return switch (tag) {
             case 0 -> new Delivery(Call.readFields(in));
-            case 1 -> new Told(in.name(), in.name(), Answer.readFields(in));
+            case 1 -> new Told(in.name(), in.name(), Answer.readFields(in), false);
             case 2 -> new Unheld(in.name());
             case 3 -> new Resume(in.name());
             case 4 -> new RetryParked(in.text(), in.name());

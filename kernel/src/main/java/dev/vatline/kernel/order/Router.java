@@ -67,7 +67,7 @@ public final class Router {
         Envelope envelope = gate.release(task);
         if (envelope != null) {
             int sender = Position.sender(envelope.position());
-            act(envelope.frame());
+            act(envelope);
             links.reportPassed(sender);
             if (sender == self) {
                 retirement.notePassed(self);
@@ -96,12 +96,12 @@ public final class Router {
 
     private void arrive(Envelope envelope) {
         if (gate.arrive(envelope)) {
-            act(envelope.frame());
+            act(envelope);
         }
     }
 
-    private void act(Frame frame) {
-        switch (frame) {
+    private void act(Envelope envelope) {
+        switch (envelope.frame()) {
             case Call call -> call(call);
             case Frame.Count count -> count(count);
             case Frame.Watch watch -> atPlace(watch.target(), place -> forwarding.watch(watch, place));
@@ -109,7 +109,7 @@ public final class Router {
             when Names.isPromise(close.target()) -> atPlace(close.target(), place -> forwarding.close(close, place));
             case Frame.Close close -> seams.close(close);
             case Frame.Splice _ -> {}
-            case Frame.Resolved resolved -> resolved(resolved);
+            case Frame.Resolved resolved -> resolved(resolved, Position.sender(envelope.position()) != self);
             case Frame.Resolve resolve -> resolve(resolve);
             case Frame.Credit credit -> connections.credit(credit.charge(), credit.isBehind());
         }
@@ -160,7 +160,7 @@ public final class Router {
         }
     }
 
-    private void resolved(Frame.Resolved resolved) {
+    private void resolved(Frame.Resolved resolved, boolean isFromPeer) {
         Answer answer = resolved.answer();
         transit.admit(answer.copies());
         if (replies.takeForOperator(resolved)) {
@@ -177,7 +177,7 @@ public final class Router {
             return;
         }
         if (mailboxes.isOpen(entry.holder())) {
-            mailboxes.post(entry.holder(), new Mail.Told(entry.promise(), resolved.ticket(), answer));
+            mailboxes.post(entry.holder(), new Mail.Told(entry.promise(), resolved.ticket(), answer, isFromPeer));
         } else if (Names.isPromise(entry.holder())) {
             adoption.tell(entry.holder(), entry.promise(), resolved.ticket(), answer);
         } else {

@@ -2,7 +2,11 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.Debt;
+import dev.vatline.kernel.order.Mail;
 import dev.vatline.wire.session.Principal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** One client connection, and how much it has been told. It is not stored. */
 final class Attachment {
@@ -31,6 +35,12 @@ final class Attachment {
 
     /** What it has been told that it may have unsaved, or -1. */
     long allowedBytes = -1;
+
+    /** The last answer that the session has read and that another kernel had committed. */
+    Mail.@Nullable Told certainAnswer;
+
+    /** The numbers of the unsent events that may be previewed. */
+    final Deque<Long> certainEvents = new ArrayDeque<>(0);
 
     Attachment(long connection, Principal principal) {
         this.connection = connection;

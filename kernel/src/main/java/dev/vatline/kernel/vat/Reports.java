@@ -76,6 +76,7 @@ final class Reports {
                     allowedBytes - pressure.unwrittenBytes(attachment.connection),
                     outputs);
             sharedBytes -= givenBytes;
+            preview(attachment, session, pressure, outputs);
             waitMillis = attachment.eventsSent < session.events.tail() ? RETRY_MILLIS : waitMillis;
             if (waitMillis > 0) {
                 (givenBytes > 0 ? served : waiting).add(id);
@@ -125,6 +126,22 @@ final class Reports {
             outputs.add(new Output.ForClient(attachment.connection, ToClient.encode(messages)));
         }
         return givenBytes;
+    }
+
+    /** Sends ahead the certain outcomes among the events that have just been put out, unless they are large. */
+    private void preview(Attachment attachment, Session session, Pressure pressure, List<Output> outputs) {
+        List<ToClient> previews = new ArrayList<>(0);
+        while (!attachment.certainEvents.isEmpty() && attachment.certainEvents.element() <= attachment.eventsSent) {
+            long number = attachment.certainEvents.remove();
+            if (pressure.wantsPreviews()
+                    && events.get(session, number) instanceof Event.Told told
+                    && told.sizeBytes() <= OWN_BYTES) {
+                previews.add(new ToClient.Preview(number, told));
+            }
+        }
+        if (!previews.isEmpty()) {
+            outputs.add(new Output.Preview(attachment.connection, ToClient.encode(previews)));
+        }
     }
 
     private static boolean hasSmallEvents(Attachment attachment, Session session) {

@@ -199,7 +199,12 @@ public final class Scheduler {
                     deliver(vat, call);
                 }
             }
-            case Mail.Told told -> protocol.adoption.tell(vat.id, told.promise(), told.ticket(), told.answer());
+            case Mail.Told told -> {
+                if (vat.isSession && told.isCertain()) {
+                    sessions.noteCertain(vat.id, told);
+                }
+                protocol.adoption.tell(vat.id, told.promise(), told.ticket(), told.answer());
+            }
             case Mail.Unheld(long object) -> {
                 if (protocol.exports.isUnheld(object, index)) {
                     collect(vat, object);

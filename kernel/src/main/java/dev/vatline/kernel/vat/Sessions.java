@@ -5,6 +5,7 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
@@ -171,11 +172,24 @@ final class Sessions {
     /** Tells the client of a promise that has settled, if it still holds it. */
     void tell(long id, long promise, Outcome outcome, boolean isThroughOthers) {
         Session session = edit(id);
-        if (events.kept(session, promise) > 0) {
-            events.give(
-                    session,
-                    outcome.references(),
-                    following -> new Event.Told(promise, outcome, following, isThroughOthers));
+        if (events.kept(session, promise) == 0) {
+            return;
+        }
+        long number = session.events.tail() + 1;
+        events.give(
+                session, outcome.references(), following -> new Event.Told(promise, outcome, following, isThroughOthers));
+        Attachment attachment = attachments.get(id);
+        // The events that follow it tell of promises that this kernel may have settled itself.
+        if (attachment != null && session.events.tail() == number && isCertain(attachment, promise, outcome)) {
+            attachment.certainEvents.add(number);
+        }
+    }
+
+    /** Notes an answer that cannot be taken back. The session tells of it before it reads more mail. */
+    void noteCertain(long id, Mail.Told answer) {
+        Attachment attachment = attachments.get(id);
+        if (attachment != null) {
+            attachment.certainAnswer = answer;
         }
     }
 
@@ -204,6 +218,16 @@ final class Sessions {
             sessions.remove(id, 0);
         }
         return true;
+    }
+
+    /** A promise for an object here can also settle by way of a call on it, so the next leader may tell it differently. */
+    private boolean isCertain(Attachment attachment, long promise, Outcome outcome) {
+        Mail.Told answer = attachment.certainAnswer;
+        attachment.certainAnswer = null;
+        return answer != null
+                && answer.promise() == promise
+                && answer.answer().outcome().equals(outcome)
+                && !(outcome instanceof Outcome.Reference(long object) && Names.maker(object) == store.kernel());
     }
 
     /** A session that has ended keeps its row for a while, but not its name. */

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one kernel for as long as its replica leads. This is the only way out of a kernel, and it keeps one rule: nothing
- * leaves before the batch that made it has committed.
+ * leaves before the batch that made it has committed. A packet that is delegated waits for that at a follower, and a
+ * preview tells only of what another kernel has committed.
  *
  * <p>Input is handed over as it arrives, and one step follows when the loop has nothing more to read. So a lone call is
  * sealed at once, and batches grow by themselves under load.
@@ -53,6 +54,9 @@ public final class KernelDriver {
     /** Where a kernel's packets and its failure go. */
     public interface Outlet {
         void send(Output.ForKernel packet);
+
+        /** Offers a packet before its batch is proposed. Returns true if it will travel with that batch's commit. */
+        boolean delegate(Output.ForKernel packet);
 
         /** The kernel threw, and the driver has stopped. Its uncommitted rows must be dropped. */
         void failed(Throwable cause);
@@ -344,9 +348,10 @@ public final class KernelDriver {
 
         gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs.size());
         Runnable record = recorder.seal();
+        List<Output> kept = leadership.isSpread() ? sendAhead(outputs) : outputs;
         Runnable committed = () -> {
             record.run();
-            release(outputs, then);
+            release(kept, then);
         };
         if (mustConfirm) {
             mustConfirm = false;
@@ -354,6 +359,19 @@ public final class KernelDriver {
         } else {
             leadership.commit(committed);
         }
+    }
+
+    /** Passes on what need not wait here for a commit that crosses regions, and returns the rest. */
+    private List<Output> sendAhead(List<Output> outputs) {
+        List<Output> kept = new ArrayList<>(outputs.size());
+        for (Output output : outputs) {
+            if (output instanceof Output.Preview preview) {
+                pressure.deliver(preview.connection(), preview.packet());
+            } else if (!(output instanceof Output.ForKernel packet && outlet.delegate(packet))) {
+                kept.add(output);
+            }
+        }
+        return kept;
     }
 
     /** Lets a few clients go on in each step, or their packets would all come at once. Returns whether more could. */
@@ -382,6 +400,7 @@ public final class KernelDriver {
             switch (output) {
                 case Output.ForKernel packet -> outlet.send(packet);
                 case Output.ForClient packet -> pressure.deliver(packet);
+                case Output.Preview _ -> {}
             }
         }
         then.forEach(Runnable::run);

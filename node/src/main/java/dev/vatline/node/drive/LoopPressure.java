@@ -27,6 +27,7 @@ final class LoopPressure implements Pressure {
 
     private final LongSupplier clock;
     private final BooleanSupplier isStrained;
+    private final Leadership leadership;
     private final Map<Long, KernelDriver.Client> clients;
 
     /** A client that has been disconnected stays here until its backlog is gone. */
@@ -37,6 +38,7 @@ final class LoopPressure implements Pressure {
     LoopPressure(Loop loop, Leadership leadership, Kernel kernel, Map<Long, KernelDriver.Client> clients) {
         clock = loop::steadyNanos;
         isStrained = () -> leadership.isStrained() || kernel.isLinkBehind();
+        this.leadership = leadership;
         this.clients = clients;
     }
 
@@ -54,9 +56,13 @@ final class LoopPressure implements Pressure {
 
     void deliver(Output.ForClient packet) {
         committingBytes -= packet.packet().length;
-        KernelDriver.Client client = clients.get(packet.connection());
+        deliver(packet.connection(), packet.packet());
+    }
+
+    void deliver(long connection, byte[] packet) {
+        KernelDriver.Client client = clients.get(connection);
         if (client != null) {
-            client.deliver(packet.packet());
+            client.deliver(packet);
             if (client.backlogBytes() > LARGE_BACKLOG_BYTES) {
                 backlogged.add(client);
             }
@@ -81,6 +87,11 @@ final class LoopPressure implements Pressure {
     @Override
     public void didHeavyWork(long costNanos) {
         portion.spend(costNanos);
+    }
+
+    @Override
+    public boolean wantsPreviews() {
+        return leadership.isSpread();
     }
 
     @Override

@@ -108,7 +108,7 @@ public final class Copies {
         if (isRecent && packet.serial() <= flow.serial) {
             if (packet.serial() == flow.timedSerial) {
                 flow.timedSerial = 0;
-                noteTwin(sender, beats - flow.timedBeat);
+                noteTwin(sender, flow.timedBeat);
             }
             return false;
         }
@@ -121,8 +121,7 @@ public final class Copies {
         if (flow.timedSerial == 0 || now - flow.timedMillis > FORGET_MILLIS) {
             flow.timedSerial = packet.serial();
             flow.timedMillis = now;
-            flow.timedBeat = beats;
-            keepBeating();
+            flow.timedBeat = startTiming();
         }
         return true;
     }
@@ -144,14 +143,20 @@ public final class Copies {
         if (isSampled) {
             packetsBySampledNode.merge(node, 1, Integer::sum);
         }
-        return isSampled || now < lossyUntilMillis;
+        return isSampled || isLossy();
     }
 
-    private void keepBeating() {
+    boolean isLossy() {
+        return loop.steadyMillis() < lossyUntilMillis;
+    }
+
+    /** Returns the beat at which the first of two twins has come. */
+    long startTiming() {
         if (beats >= beatUntil) {
             loop.schedule(BEAT_NANOS, this::beat);
         }
         beatUntil = beats + LATE_BEATS;
+        return beats;
     }
 
     private void beat() {
@@ -161,14 +166,14 @@ public final class Copies {
     }
 
     /** What a crowd loses or delays, more packets would not mend. */
-    private void noteTwin(Sender sender, long afterBeats) {
-        if (afterBeats >= LATE_BEATS && !funnels.isCrowded(sender)) {
+    void noteTwin(Sender sender, long firstBeat) {
+        if (beats - firstBeat >= LATE_BEATS && !funnels.isCrowded(sender)) {
             lossSeen();
             sender.reply(new PeerMessage.Lossy());
         }
     }
 
-    private boolean isFar(int node) {
+    boolean isFar(int node) {
         int here = self.id();
         ClusterMap map = self.map();
         return isEnabled

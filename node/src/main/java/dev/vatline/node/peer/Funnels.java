@@ -68,7 +68,7 @@ public final class Funnels {
     boolean send(int node, Lane lane, PeerMessage message, boolean isAwaited) {
         if (message instanceof LinkPacket link) {
             Offer offer = offers.get(link.group());
-            boolean isInward = offer != null && offer.node == node && loop.steadyMillis() < offer.untilMillis;
+            boolean isInward = offer != null && holds(offer, node);
             Integer funnel = offer != null && isInward ? Integer.valueOf(offer.funnel) : cameBy.get(link.group());
             if (funnel != null && (isInward || crowding.isFunnel(funnel)) && channels.isPrompt(funnel, lane)) {
                 Relayed relayed = new Relayed(self.id(), node, isInward, lane, message.encode());
@@ -76,6 +76,12 @@ public final class Funnels {
             }
         }
         return channels.send(node, lane, message, isAwaited);
+    }
+
+    /** The node that a packet for a kernel on {@code node} should reach first: its funnel, or that node itself. */
+    int firstStop(int node, int group) {
+        Offer offer = offers.get(group);
+        return offer != null && holds(offer, node) && channels.isPrompt(offer.funnel, Lane.LINKS) ? offer.funnel : node;
     }
 
     /** Goes direct to a kernel from now on. */
@@ -140,6 +146,10 @@ public final class Funnels {
             }
             gathered.add(relayed);
         }
+    }
+
+    private boolean holds(Offer offer, int node) {
+        return offer.node == node && loop.steadyMillis() < offer.untilMillis;
     }
 
     private void awaitAnswer(PeerConnection funnel, int ticks, IntConsumer lost) {

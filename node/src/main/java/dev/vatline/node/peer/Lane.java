@@ -10,8 +10,10 @@ public enum Lane {
     REPLICATION(Precedence.REPLICA),
     /** Kernels' packets, and everything else. */
     LINKS(Precedence.NODE),
-    /** Second copies of kernels' packets, which a packet lost on the other connection does not hold up. */
-    COPIES(Precedence.CLIENT);
+    /** Second copies of kernels' and logs' packets, which a packet lost on the other connection does not hold up. */
+    COPIES(Precedence.CLIENT),
+    /** Third copies of logs' packets, while packets are being lost between regions. */
+    LOG_COPIES(Precedence.CLIENT);
 
     final Precedence precedence;
 

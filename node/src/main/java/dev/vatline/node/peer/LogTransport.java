@@ -1,22 +1,34 @@
 package dev.vatline.node.peer;
 
 import dev.vatline.log.Replica;
+import dev.vatline.node.charter.Charter;
 
 /** Carries one replica's packets to the others of its group. */
 public final class LogTransport implements Replica.Transport {
     private final int group;
     private final Channels channels;
     private final ControlPath control;
+    private final LogCopies copies;
 
-    public LogTransport(int group, Channels channels, ControlPath control) {
+    LogTransport(int group, Channels channels, ControlPath control, LogCopies copies) {
+        this.copies = copies;
         this.group = group;
         this.channels = channels;
         this.control = control;
     }
 
+    public LogCopies copies() {
+        return copies;
+    }
+
     @Override
     public void send(int member, byte[] packet) {
-        channels.send(member, Lane.REPLICATION, new PeerMessage.Replication(group, packet), true);
+        // No call waits for the keepers.
+        long serial = group == Charter.KEEPERS ? 0 : copies.nextSerial(member);
+        channels.send(member, Lane.REPLICATION, new PeerMessage.Replication(group, serial, packet), true);
+        if (serial != 0) {
+            copies.offer(member, packet);
+        }
     }
 
     @Override

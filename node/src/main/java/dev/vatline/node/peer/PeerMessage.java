@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.List;
 
 /** What nodes say to each other, one to a packet. After the first, any of them may be lost. */
 public sealed interface PeerMessage {
@@ -51,7 +52,19 @@ public sealed interface PeerMessage {
     record LinkPacket(int group, int from, long term, long serial, boolean isCopy, long stamp, byte[] packet)
             implements ForGroup {}
 
-    record Replication(int group, byte[] packet) implements ForGroup {}
+    /**
+     * One packet between a group's replicas.
+     *
+     * @param serial counts those to a replica in another region, so that their copies can be known. Zero for the others.
+     */
+    record Replication(int group, long serial, byte[] packet) implements ForGroup {
+        public Replication(int group, byte[] packet) {
+            this(group, 0, packet);
+        }
+    }
+
+    /** Copies of consecutive {@link Replication} packets. */
+    record ReplicationCopy(int group, long lastSerial, List<byte[]> packets) implements ForGroup {}
 
     /**
      * The sender's replica is alive, but its heartbeats or answers are held up.
@@ -133,8 +146,12 @@ public sealed interface PeerMessage {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
                 out.number(link.serial).flag(link.isCopy).number(link.stamp).bytes(link.packet);
             }
-            case Replication(int group, byte[] packet) ->
-                out.tag(Tags.REPLICATION).number(group).bytes(packet);
+            case Replication(int group, long serial, byte[] packet) ->
+                out.tag(Tags.REPLICATION).number(group).number(serial).bytes(packet);
+            case ReplicationCopy copy -> {
+                out.tag(Tags.REPLICATION_COPY).number(copy.group).number(copy.lastSerial);
+                out.list(copy.packets, (packet, to) -> to.bytes(packet));
+            }
             case WhoLeads(int group) -> out.tag(4).number(group);
             case Leader leader ->
                 out.tag(5).number(leader.group).number(leader.node + 1L).number(leader.term);
@@ -179,7 +196,7 @@ public sealed interface PeerMessage {
 
     /** Whether a packet, from a node or a client, is one that may also be duplicated or overtaken. */
     static boolean isDatagram(byte[] packet) {
-        return packet.length > 0 && packet[0] >= Tags.LINK_PACKET && packet[0] <= Tags.EXCUSE;
+        return packet.length > 0 && packet[0] >= Tags.REPLICATION_COPY && packet[0] <= Tags.EXCUSE;
     }
 
     private static PeerMessage read(Decoder in) {
@@ -199,7 +216,8 @@ public sealed interface PeerMessage {
             case 3 -> new Here(in.number());
             case Tags.LINK_PACKET ->
                 new LinkPacket(in.count(), in.count(), in.number(), in.number(), in.flag(), in.number(), in.bytes());
-            case Tags.REPLICATION -> new Replication(in.count(), in.bytes());
+            case Tags.REPLICATION -> new Replication(in.count(), in.amount(), in.bytes());
+ case Tags.REPLICATION_COPY -> new ReplicationCopy(in.count(), in.amount(), in.list(Decoder::bytes));
             case 4 -> new WhoLeads(in.count());
             case 5 -> new Leader(in.count(), in.count() - 1, in.number());
             case 14 -> new Resigned(in.count(), in.number());
@@ -225,6 +243,7 @@ public sealed interface PeerMessage {
 
     /** Tags that no message to or from a client has. */
     final class Tags {
+        private static final int REPLICATION_COPY = 63;
         private static final int LINK_PACKET = 64;
         private static final int REPLICATION = 65;
         private static final int RELAYED = 66;

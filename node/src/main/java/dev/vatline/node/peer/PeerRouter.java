@@ -27,11 +27,13 @@ public final class PeerRouter implements Channels.Events {
     private final Self self;
     private final int warmNodes;
     private final Listener listener;
+    private final SplittableRandom random;
     private final Channels channels;
     private final Crowding crowding;
     private final Funnels funnels;
     private final Routes routes;
     private final Copies copies;
+    private final Releases releases;
 
     public PeerRouter(
             Loop loop,
@@ -43,12 +45,14 @@ public final class PeerRouter implements Channels.Events {
             Listener listener) {
         this.self = self;
         this.listener = listener;
+        this.random = random;
         warmNodes = options.warmNodes;
         channels = new Channels(loop, loopNumber, self, dialer, random, this);
         crowding = new Crowding(loop, self, channels, options.crowd);
         funnels = new Funnels(loop, self, channels, crowding);
         routes = new Routes(loop, self, channels, funnels, random, listener::routeChanged);
         copies = new Copies(loop, self, channels, funnels, options.secondCopies);
+        releases = new Releases(self, channels, routes, funnels, this);
     }
 
     public Channels channels() {
@@ -57,6 +61,14 @@ public final class PeerRouter implements Channels.Events {
 
     public Routes routes() {
         return routes;
+    }
+
+    public LogTransport transportFor(int group, ControlPath control) {
+        return new LogTransport(group, channels, control, new LogCopies(group, channels, copies, random));
+    }
+
+    public Releases releases() {
+        return releases;
     }
 
     /** Sends a kernel's packet, whose batch has committed, toward the leader of the kernel that it is for. */

@@ -77,18 +77,24 @@ public final class Routes {
      * message was dropped.
      */
     public boolean send(int group, PeerMessage message, boolean isAwaited) {
-        Route route = route(group);
-        if (isAwaited && !route.isWaiting) {
-            startWaiting(route);
-        }
-        if (isAwaited && route.mayHaveLostPackets) {
+        if (!admit(group, isAwaited)) {
             return false;
         }
+        Route route = route(group);
         boolean isSent = funnels.send(route.node, Lane.LINKS, message, isAwaited);
         if (!isSent && route.isWaiting) {
             suspect(route);
         }
         return isSent;
+    }
+
+    /** Notes a message for a group's leader, whichever way it goes. Returns false if it should be dropped. */
+    boolean admit(int group, boolean isAwaited) {
+        Route route = route(group);
+        if (isAwaited && !route.isWaiting) {
+            startWaiting(route);
+        }
+        return !(isAwaited && route.mayHaveLostPackets);
     }
 
     /** A packet came from a group's leader. */

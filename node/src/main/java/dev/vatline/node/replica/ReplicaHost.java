@@ -124,9 +124,10 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         return new PeerMessage.Leader(group, isReady ? leader : ClusterMap.NOBODY, replica.term());
     }
 
-    void follow(long mapVersion, Seat seat, Set<Integer> removed, boolean mayFound) {
+    void follow(long mapVersion, Seat seat, List<String> regions, Set<Integer> removed, boolean mayFound) {
         replica.setMapVersion(mapVersion);
         replica.setMembers(seat.replicas());
+        replica.setRegions(regions);
         replica.setLeaving(seat.leaving());
         replica.setRemoved(removed);
         replica.setPreferredLeader(seat.replicas().getFirst());
@@ -138,8 +139,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         switch (message) {
             case PeerMessage.Replication replication -> {
                 excusedMillis.remove(sender.node());
-                replica.receive(sender.node(), replication.packet());
+                if (transport.copies().take(sender, replication.serial())) {
+                    replica.receive(sender.node(), replication.packet());
+                }
             }
+            case PeerMessage.ReplicationCopy copy ->
+                transport.copies().take(sender, copy).forEach(packet -> replica.receive(sender.node(), packet));
             case PeerMessage.Excuse _ -> excuse(sender.node());
             case PeerMessage.Resigned resigned -> leaderResigned(sender.node(), resigned.term());
             case PeerMessage.LinkPacket link when driver != null -> deliver(sender, link, driver);
@@ -325,6 +330,16 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
     @Override
     public void send(Output.ForKernel packet) {
         peers.send(group, term, capture.stamp(), packet);
+    }
+
+    @Override
+    public boolean delegate(Output.ForKernel packet) {
+        return leadership != null && peers.releases().delegate(leadership, group, term, capture.stamp(), packet);
+    }
+
+    @Override
+    public void release(int leader, byte[] packet) {
+        peers.releases().release(leader, packet);
     }
 
     @Override

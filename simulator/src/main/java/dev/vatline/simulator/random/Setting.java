@@ -82,6 +82,14 @@ public record Setting(
         return new Setting(seed, regions, count / regions, replicas, vats, clients, faults, chores, temperament, false);
     }
 
+    /** The seed's faults and programs, on three regions that each have one replica of every kernel. */
+    public static Setting spread(long seed) {
+        int nodesPerRegion = new SplittableRandom(seed * 47).nextInt(1, 3);
+        Setting usual = of(seed, OptionalInt.of(3 * nodesPerRegion));
+        return new Setting(
+                seed, 3, nodesPerRegion, 3, usual.vats, usual.clients, usual.faults, usual.chores, usual.temperament, false);
+    }
+
     /** A cut ends a client, so such a run has none but its director. */
     boolean isCut() {
         return isPaced() && clients == 0 && vats <= 5 && seed % 8 == 0;

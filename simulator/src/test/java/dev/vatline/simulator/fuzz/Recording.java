@@ -9,8 +9,11 @@ import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.Releases;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.ToNode;
 import dev.vatline.simulator.World;
@@ -137,13 +140,22 @@ final class Recording {
                 default -> {}
             }
         } else {
-            switch (PeerMessage.decode(packet)) {
-                case PeerMessage.LinkPacket link
-                when link.group() == 0 && !link.isCopy() -> arrivals.add(new Arrival(link.from(), link.packet()));
-                case PeerMessage.Replication inner -> keep(inner.packet());
-                case PeerMessage.CharterCopy inner -> keep(inner.charter());
-                default -> {}
+            recordBetweenNodes(packet);
+        }
+    }
+
+    private void recordBetweenNodes(byte[] packet) {
+        switch (PeerMessage.decode(packet)) {
+            case PeerMessage.LinkPacket link
+            when link.group() == 0 && !link.isCopy() -> arrivals.add(new Arrival(link.from(), link.packet()));
+            case PeerMessage.Replication inner -> {
+                keep(inner.packet());
+                if (Packets.decode(inner.packet()) instanceof Message.Release release) {
+                    release.packets().forEach(each -> recordBetweenNodes(Releases.Addressed.decode(each).link()));
+                }
             }
+            case PeerMessage.CharterCopy inner -> keep(inner.charter());
+            default -> {}
         }
     }
 

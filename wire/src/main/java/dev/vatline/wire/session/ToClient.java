@@ -2,6 +2,7 @@ package dev.vatline.wire.session;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
 import java.util.List;
 
 /** What a kernel says to a client, always after the commit that makes it true. One packet holds a list of them. */
@@ -16,6 +17,14 @@ public sealed interface ToClient {
 
     /** An incarnation's events are numbered from one, and are kept until they are acknowledged. */
     record Numbered(long number, Event event) implements ToClient {}
+
+    /**
+     * An outcome that another kernel has committed, sent before the session's own commit. It is true whatever becomes of
+     * this leader, and its numbered event follows, from this leader or the next.
+     *
+     * @param number that of its event on this connection. The client shows it only after all the events before that.
+     */
+    record Preview(long number, Event.Told told) implements ToClient {}
 
     /** This incarnation is over. The kernel ignores the rest of the connection. */
     record Ended(Cause cause, String reason) implements ToClient {}
@@ -65,6 +74,7 @@ public sealed interface ToClient {
                 out.tag(3).number(cause.code).text(reason);
             case Displaced _ -> out.tag(4);
             case Allowed(long unsavedBytes) -> out.tag(5).number(unsavedBytes);
+            case Preview(long number, Event.Told told) -> told.write(out.tag(6).number(number));
         }
     }
 
@@ -77,7 +87,15 @@ public sealed interface ToClient {
             case 3 -> new Ended(Cause.values()[in.below(Cause.values().length)], in.text());
             case 4 -> new Displaced();
             case 5 -> new Allowed(in.amount());
+            case 6 -> new Preview(in.number(), readPreviewed(in));
             default -> throw Decoder.unknown("kernel message", tag);
         };
+    }
+
+    private static Event.Told readPreviewed(Decoder in) {
+        if (Event.read(in) instanceof Event.Told told && told.following() == 0) {
+            return told;
+        }
+        throw new MalformedException("only an outcome that stands alone can be previewed");
     }
 }

@@ -1,0 +1,119 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.Weather;
+import dev.vatline.simulator.node.Traffic.Tally;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kernels with a replica in each of three regions, which are 40 ms apart. */
+class SpreadTest {
+    private static final int WEST_KERNEL = 3;
+    private static final int SOUTH_KERNEL = 7;
+
+    private final World world = World.plan().spreadReplicas().start();
+    private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
+            .client();
+    private final Tally west = client.await(Traffic.create(client, "west", WEST_KERNEL));
+    private final Tally south = client.await(Traffic.create(client, "south", SOUTH_KERNEL));
+    private long number;
+    private long copiedPackets;
+
+    @Test
+    void aCallAroundTheRegionsWaitsForNoCommit() {
+        timeCall();
+        world.settle();
+
+        assertThat(timeCall()).isBetween(120L, 130L);
+    }
+
+    @Test
+    void theLeaderReleasesWhatItsFollowerCannot() {
+        timeCall();
+        followerOf(WEST_KERNEL, "south").pause();
+
+        assertThat(timeCall()).as("at first").isLessThan(500);
+        world.run(Duration.ofSeconds(2));
+        assertThat(timeCall()).as("once it is known to lag").isLessThan(300);
+    }
+
+    @Test
+    void aFollowerThatIsCutFromItsNeighbourIsGoneAround() {
+        timeCall();
+        Host follower = followerOf(WEST_KERNEL, "south").host();
+        Host destination = world.leaderOf(SOUTH_KERNEL).host();
+        assertThat(follower).isNotEqualTo(destination);
+        world.network().partition(List.of(follower), List.of(destination));
+
+        assertThat(timeCall()).isLessThan(15_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"east", "south"})
+    void aRegionIsDestroyedUnderLoadAndThenTheOtherNodesRestart(String region) {
+        Traffic traffic = new Traffic(world);
+        world.nodesIn(region).forEach(SimulatedNode::destroy);
+        world.run(Duration.ofSeconds(6));
+        assertThat(traffic.takeWorst()).isLessThan(Duration.ofMillis(2500));
+
+        for (SimulatedNode node : world.nodes()) {
+            if (node.isUp()) {
+                node.losePower();
+                node.restart();
+                world.run(Duration.ofSeconds(2));
+            }
+        }
+        traffic.finish();
+    }
+
+    @Test
+    void logsAreCopiedOnlyWhilePacketsAreHeldUp() {
+        world.network().tap((_, _, packet) -> {
+            if (PeerMessage.isDatagram(packet) && PeerMessage.decode(packet) instanceof PeerMessage.ReplicationCopy copy) {
+                copiedPackets += copy.packets().size();
+            }
+        });
+        long calm = copiedPacketsAfter(5);
+
+        world.network().setWeather(new Weather(Duration.ZERO, 0, 0, 0.05));
+        assertThat(copiedPacketsAfter(20)).isGreaterThan(5 * calm);
+
+        world.heal();
+        assertThat(copiedPacketsAfter(35)).isLessThan(2 * calm);
+    }
+
+    /** How many packets are copied in two seconds, after this many seconds of calls. */
+    private long copiedPacketsAfter(int seconds) {
+        Stream.of(seconds, 2).forEach(period -> {
+            copiedPackets = 0;
+            for (long end = world.nowNanos() + period * 1_000_000_000L; world.nowNanos() < end; ) {
+                timeCall();
+            }
+        });
+        return copiedPackets;
+    }
+
+    private long timeCall() {
+        long startNanos = world.nowNanos();
+        number++;
+        assertThat(client.await(west.pass(south, number))).isEqualTo(number);
+        return (world.nowNanos() - startNanos) / 1_000_000;
+    }
+
+    private SimulatedNode followerOf(int kernel, String region) {
+        return world.nodesIn(region).stream()
+                .filter(node -> node.replicas().stream().anyMatch(replica -> replica.group() == kernel))
+                .findFirst()
+                .orElseThrow();
+    }
+}
