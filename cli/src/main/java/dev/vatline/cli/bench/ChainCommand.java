@@ -27,6 +27,9 @@ final class ChainCommand extends Benchmark {
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start, in three regions.")
     private int nodes = 9;
 
+    @Option(names = "--spread", description = "Put each kernel's three replicas in different regions.")
+    private boolean spread;
+
     @Option(
             names = "--load",
             paramLabel = "light|peak",
@@ -100,11 +103,11 @@ final class ChainCommand extends Benchmark {
             require(
                     !cluster.isRemote() && generators == 1 && generator == 0,
                     "to use a running cluster or several generators, name the run with --run");
-            return ChainBench.runLocally(settings, nodes, lossPercent, javaOptions, this::tell);
+            return ChainBench.runLocally(settings, nodes, spread, lossPercent, javaOptions, this::tell);
         }
         require(
-                lossPercent == 0 && javaOptions.isEmpty(),
-                "--loss and --node-option apply only to a cluster that the benchmark starts");
+                !spread && lossPercent == 0 && javaOptions.isEmpty(),
+                "--spread, --loss and --node-option apply only to a cluster that the benchmark starts");
         return ChainBench.runOn(
                 cluster.clientOptions(), settings, new ChainBench.Share(run, generator, generators), this::tell);
     }
