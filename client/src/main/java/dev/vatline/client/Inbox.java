@@ -19,7 +19,7 @@ final class Inbox {
     private int awaited;
 
     Inbox(Holdings holdings, Exports exports, Deliveries deliveries, Previews previews) {
- this.previews = previews;
+        this.previews = previews;
         this.holdings = holdings;
         this.exports = exports;
         this.deliveries = deliveries;
@@ -82,9 +82,7 @@ final class Inbox {
         if (following.isEmpty()) {
             return;
         }
-        List<List<Held>> insides = following.stream()
-                .map(this::acquire)
-                .toList();
+        List<List<Held>> insides = following.stream().map(this::acquire).toList();
         for (int i = following.size() - 1; i >= 0; i--) {
             settle(following.get(i), insides.get(i), surplus);
         }

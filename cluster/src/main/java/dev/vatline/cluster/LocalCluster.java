@@ -152,6 +152,10 @@ public final class LocalCluster implements AutoCloseable {
                                 name, nodes.getFirst().name(), nodes.getLast().name())));
     }
 
+    public List<LocalNode> nodesIn(String region) {
+        return nodes.stream().filter(node -> node.region().equals(region)).toList();
+    }
+
     public List<String> regions() {
         return nodes.stream().map(LocalNode::region).distinct().toList();
     }
@@ -162,10 +166,7 @@ public final class LocalCluster implements AutoCloseable {
             throw new IllegalArgumentException(
                     "there is no region \"" + region + "\"; there are " + String.join(", ", regions()));
         }
-        List<Address> nearest = nodes.stream()
-                .filter(node -> node.region().equals(region))
-                .map(LocalNode::address)
-                .toList();
+        List<Address> nearest = nodesIn(region).stream().map(LocalNode::address).toList();
         return ClientOptions.of(nearest, files.authority(), files.token())
                 .inRegion(region)
                 .withConditions(files.conditions());

@@ -49,7 +49,7 @@ final class Leading implements Leadership, Rows {
     private boolean hasEnded;
 
     Leading(Feed.Source source, LeaderState leader, ReleaseSender releases, Runnable onProposed) {
- this.releases = releases;
+        this.releases = releases;
         this.scope = source.scope();
         this.leader = leader;
         this.writer = source.writer();

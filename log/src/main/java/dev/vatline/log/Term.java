@@ -172,7 +172,8 @@ final class Term {
         int ahead = 0;
         for (Feed other : feeds) {
             int member = other.follower().member();
-            boolean canStandIn = desired.areApart(self, member) || !desired.areApart(self, feed.follower().member());
+            boolean canStandIn = desired.areApart(self, member)
+                    || !desired.areApart(self, feed.follower().member());
             if (members.voters().contains(member) && canStandIn && other.isAheadOf(feed)) {
                 ahead++;
             }

@@ -196,7 +196,10 @@ final class Shard implements PeerRouter.Listener {
                 + switch (message) {
                     case LinkPacket link -> link.packet().length;
                     case PeerMessage.Replication replication -> replication.packet().length;
-                    case PeerMessage.ReplicationCopy copy -> copy.packets().stream().mapToInt(packet -> packet.length).sum();
+                    case PeerMessage.ReplicationCopy copy ->
+                        copy.packets().stream()
+                                .mapToInt(packet -> packet.length)
+                                .sum();
                     default -> 0;
                 };
         if (handedBytes.get() < MAX_HANDED_BYTES) {

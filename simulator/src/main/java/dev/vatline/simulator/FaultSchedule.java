@@ -211,11 +211,16 @@ public final class FaultSchedule {
     /** Whether no group has two replicas in a region, as one has there while it moves. */
     private boolean isSurvivable(String region) {
         return world.nodes().stream().allMatch(SimulatedNode::isUp)
-                && world.nodes().stream().map(SimulatedNode::charter).allMatch(charter -> charter.seats().stream()
-                        .allMatch(seat -> seat.holders().stream()
-                                        .filter(holder -> charter.map().node(holder).region().equals(region))
-                                        .count()
-                                == 1));
+                && world.nodes().stream()
+                        .map(SimulatedNode::charter)
+                        .allMatch(charter -> charter.seats().stream()
+                                .allMatch(seat -> seat.holders().stream()
+                                                .filter(holder -> charter.map()
+                                                        .node(holder)
+                                                        .region()
+                                                        .equals(region))
+                                                .count()
+                                        == 1));
     }
 
     private void damage(SimulatedNode node, Consumer<SimulatedNode> harm) {

@@ -81,7 +81,12 @@ public final class ChainBench {
 
     /** Starts a cluster on this machine, with the delay and loss injected between its regions. */
     public static Figures runLocally(
-            Settings settings, int nodes, boolean isSpread, double lossPercent, List<String> javaOptions, Consumer<String> progress) {
+            Settings settings,
+            int nodes,
+            boolean isSpread,
+            double lossPercent,
+            List<String> javaOptions,
+            Consumer<String> progress) {
         ClusterPlan plan = plan(
                         nodes,
                         Conditions.NONE.withDelayMillis(settings.delayMillis).withLossPercent(lossPercent))

@@ -15,7 +15,8 @@ import picocli.CommandLine.Spec;
 /** {@code vatline demo}. */
 @Command(
         name = "demo",
-        description = "Start nine nodes in three regions, settle payments across them, kill one, and check it all.")
+        description =
+                "Start nine nodes in three regions, settle payments across them, destroy a region, and check it all.")
 public final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 9;
     private static final int MOST_CHAINS = 100;
@@ -32,9 +33,12 @@ public final class DemoCommand implements Callable<Integer> {
         Usage.require(command, chains >= 1 && chains <= MOST_CHAINS, "--chains must be from 1 to " + MOST_CHAINS);
         Narrator narrator = new Narrator(command.commandLine().getOut());
         narrator.chapter("A cluster");
-        narrator.say("Starting %d node processes, with TLS, real disks and three replicas of everything...", NODES);
+        narrator.say(
+                "Starting %d node processes, with TLS, real disks and a replica of everything in each region...",
+                NODES);
         Stopwatch start = Stopwatch.start();
-        ClusterPlan plan = ClusterPlan.of(NODES).conditions(Conditions.NONE.withDelayMillis(Site.DELAY_MILLIS));
+        ClusterPlan plan =
+                ClusterPlan.of(NODES).spread(true).conditions(Conditions.NONE.withDelayMillis(Site.DELAY_MILLIS));
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             introduce(cluster, start, narrator);
             // Aborting never waits, as closing would for a cluster that has failed.
@@ -43,7 +47,7 @@ public final class DemoCommand implements Callable<Integer> {
                 Exchange exchange = new Exchange(cluster, client);
                 new Payments(exchange, narrator).run();
                 new Chains(exchange, narrator).run(chains);
-                new Crash(exchange, narrator).run();
+                new RegionLoss(exchange, narrator).run();
                 new Audit(exchange, narrator).run();
             } finally {
                 client.abort();
@@ -59,8 +63,7 @@ public final class DemoCommand implements Callable<Integer> {
             narrator.say(
                     "  %-5s %s",
                     region,
-                    cluster.nodes().stream()
-                            .filter(node -> node.region().equals(region))
+                    cluster.nodesIn(region).stream()
                             .map(node -> node.name() + " (pid "
                                     + node.process().orElseThrow().pid() + ")")
                             .map("%-22s"::formatted)

@@ -44,7 +44,9 @@ public final class SimCommand implements Callable<Integer> {
             description = "Nodes in each cluster. Otherwise the seed picks 2 to 9.")
     private @Nullable Integer nodes;
 
-    @Option(names = "--spread", description = "Give every cluster three regions, with a replica of each kernel in each.")
+    @Option(
+            names = "--spread",
+            description = "Give every cluster three regions, with a replica of each kernel in each.")
     private boolean spread;
 
     @Option(names = "--threads", paramLabel = "N", description = "How many runs go on at once.")

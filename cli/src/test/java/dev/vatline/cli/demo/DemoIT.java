@@ -37,10 +37,10 @@ class DemoIT {
                         "ok  dan's account shows, in order: +1.00 +3,000.00",
                         "back to the client, is 440 ms",
                         "ok  eve is debited",
-                        "ok  fay is not yet credited",
                         "kill -9",
-                        "is restarted",
+                        "That was all of asia",
                         "ok  one credit in fay's account: +125.00",
+                        "starts again on empty disks",
                         "ok  money is conserved",
                         "ok  entries in the promise tables of all kernels: 0")
                 .containsPattern("median +[\\d.]+ ms +[\\d.]+ +[\\d.]+ ms +[\\d.]+ +[\\d.]+ ms");

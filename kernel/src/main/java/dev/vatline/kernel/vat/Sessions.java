@@ -177,7 +177,9 @@ final class Sessions {
         }
         long number = session.events.tail() + 1;
         events.give(
-                session, outcome.references(), following -> new Event.Told(promise, outcome, following, isThroughOthers));
+                session,
+                outcome.references(),
+                following -> new Event.Told(promise, outcome, following, isThroughOthers));
         Attachment attachment = attachments.get(id);
         // The events that follow it tell of promises that this kernel may have settled itself.
         if (attachment != null && session.events.tail() == number && isCertain(attachment, promise, outcome)) {

@@ -35,7 +35,7 @@ public final class Packets {
                         .number(synced)
                         .flag(readiness.canLead())
                         .number(readiness.mapVersion())
-.number(readiness.token());
+                        .number(readiness.token());
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 start(2).number(term).number(epoch).number(index).number(suggested);
             case Canvass(int term, Round round, Position last) ->
@@ -75,7 +75,13 @@ public final class Packets {
         }
         return switch (first & 0xF) {
             case 0 -> decodeAppend(in);
-            case 1 -> new Appended(in.count(), in.count(), index(in), index(in), new Readiness(in.flag(), in.number(), in.number()));
+            case 1 ->
+                new Appended(
+                        in.count(),
+                        in.count(),
+                        index(in),
+                        index(in),
+                        new Readiness(in.flag(), in.number(), in.number()));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
             case 3 -> new Canvass(in.count(), round(in.below(3)), Position.decode(in));
             case 4 -> new Ballot(in.count(), in.flag(), in.flag());

@@ -88,7 +88,8 @@ public final class ReleaseReceiver {
     private boolean isSynced(Position batch) {
         return batch.index() <= disk.syncedIndex()
                 && disk.log()
-                                .position(Math.max(batch.index(), disk.log().base().index()))
+                                .position(Math.max(
+                                        batch.index(), disk.log().base().index()))
                                 .term()
                         == batch.term();
     }

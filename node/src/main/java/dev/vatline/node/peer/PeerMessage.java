@@ -217,7 +217,7 @@ public sealed interface PeerMessage {
             case Tags.LINK_PACKET ->
                 new LinkPacket(in.count(), in.count(), in.number(), in.number(), in.flag(), in.number(), in.bytes());
             case Tags.REPLICATION -> new Replication(in.count(), in.amount(), in.bytes());
- case Tags.REPLICATION_COPY -> new ReplicationCopy(in.count(), in.amount(), in.list(Decoder::bytes));
+            case Tags.REPLICATION_COPY -> new ReplicationCopy(in.count(), in.amount(), in.list(Decoder::bytes));
             case 4 -> new WhoLeads(in.count());
             case 5 -> new Leader(in.count(), in.count() - 1, in.number());
             case 14 -> new Resigned(in.count(), in.number());

@@ -98,7 +98,8 @@ public final class Replicas {
                 .filter(member -> member.standing() == ClusterMap.Standing.REMOVED)
                 .map(ClusterMap.Member::id)
                 .collect(Collectors.toUnmodifiableSet());
-        List<String> regions = charter.map().nodes().stream().map(ClusterMap.Member::region).toList();
+        List<String> regions =
+                charter.map().nodes().stream().map(ClusterMap.Member::region).toList();
         for (Seat seat : charter.seats()) {
             if (isOurs(seat) && !closing.contains(seat.kernel())) {
                 hosts.computeIfAbsent(seat.kernel(), group -> opener.open(group, this::reopen))

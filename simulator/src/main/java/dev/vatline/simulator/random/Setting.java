@@ -87,7 +87,16 @@ public record Setting(
         int nodesPerRegion = new SplittableRandom(seed * 47).nextInt(1, 3);
         Setting usual = of(seed, OptionalInt.of(3 * nodesPerRegion));
         return new Setting(
-                seed, 3, nodesPerRegion, 3, usual.vats, usual.clients, usual.faults, usual.chores, usual.temperament, false);
+                seed,
+                3,
+                nodesPerRegion,
+                3,
+                usual.vats,
+                usual.clients,
+                usual.faults,
+                usual.chores,
+                usual.temperament,
+                false);
     }
 
     /** A cut ends a client, so such a run has none but its director. */

@@ -151,7 +151,9 @@ final class Recording {
             case PeerMessage.Replication inner -> {
                 keep(inner.packet());
                 if (Packets.decode(inner.packet()) instanceof Message.Release release) {
-                    release.packets().forEach(each -> recordBetweenNodes(Releases.Addressed.decode(each).link()));
+                    release.packets()
+                            .forEach(each -> recordBetweenNodes(
+                                    Releases.Addressed.decode(each).link()));
                 }
             }
             case PeerMessage.CharterCopy inner -> keep(inner.charter());

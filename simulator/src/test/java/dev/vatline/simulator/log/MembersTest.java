@@ -50,7 +50,8 @@ final class MembersTest {
         group.run(5000);
         group.want(List.of(3, 1, 2));
         group.machine(3).start();
-        group.await("the newcomer's vote", () -> group.leader().status().voters().equals(List.of(0, 1, 3)));
+        group.await(
+                "the newcomer's vote", () -> group.leader().status().voters().equals(List.of(0, 1, 3)));
         group.commit(10);
 
         group.isolate(1);

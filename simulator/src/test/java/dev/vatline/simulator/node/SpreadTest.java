@@ -79,7 +79,8 @@ class SpreadTest {
     @Test
     void logsAreCopiedOnlyWhilePacketsAreHeldUp() {
         world.network().tap((_, _, packet) -> {
-            if (PeerMessage.isDatagram(packet) && PeerMessage.decode(packet) instanceof PeerMessage.ReplicationCopy copy) {
+            if (PeerMessage.isDatagram(packet)
+                    && PeerMessage.decode(packet) instanceof PeerMessage.ReplicationCopy copy) {
                 copiedPackets += copy.packets().size();
             }
         });

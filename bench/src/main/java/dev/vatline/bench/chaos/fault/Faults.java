@@ -6,6 +6,7 @@ import dev.vatline.cluster.LocalNode;
 import dev.vatline.platform.inject.Conditions;
 import dev.vatline.platform.inject.Rule;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,12 +14,20 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Draws faults for a local cluster. Kinds come in shuffled rounds and forms in turn, so a short run meets them all. */
 public final class Faults {
     private static final String KILL_ALL = "kill every node";
+    private static final String DESTROY_REGION = "destroy a region";
+    private static final String DESTROY_REGION_AND_RESTART = "destroy a region, restart a node";
+    private static final Set<String> ALONE = Set.of(KILL_ALL, DESTROY_REGION, DESTROY_REGION_AND_RESTART);
+
+    /** By now every group has an elected leader, and has taken the vote from its member that is lost. */
+    private static final Duration SETTLING = Duration.ofSeconds(6);
 
     private final LocalCluster cluster;
     private final List<LocalNode> victims;
@@ -49,7 +58,7 @@ public final class Faults {
             FaultKind kind = nextKind();
             List<Fault> forms = forms(kind, free.remove(random.nextInt(free.size())));
             Fault fault = forms.get(turns.getOrDefault(kind, 0) % forms.size());
-            boolean isAlone = fault.form().equals(KILL_ALL);
+            boolean isAlone = ALONE.contains(fault.form());
             if (isAlone && !drawn.isEmpty()) {
                 break;
             }
@@ -77,7 +86,7 @@ public final class Faults {
         String name = node.name();
         return switch (kind) {
             case KILL -> kills(node);
-            case DESTROY -> List.of(new Fault("destroy a node and its disk", name, node::destroy, node::start));
+            case DESTROY -> destructions(node);
             case PAUSE -> List.of(new Fault("pause a node", name, node::pause, node::resume));
             case PARTITION -> partitions(node);
             case LOSS ->
@@ -103,6 +112,39 @@ public final class Faults {
             forms.add(new Fault(KILL_ALL, "all", cluster::killAll, this::startAll));
         }
         return forms;
+    }
+
+    /** A region is frozen for as long as it is away, since a destroyed machine does not close its connections. */
+    private List<Fault> destructions(LocalNode node) {
+        Fault one = new Fault("destroy a node and its disk", node.name(), node::destroy, node::start);
+        if (!cluster.shape().isSpread() || !victims.containsAll(cluster.nodes())) {
+            return List.of(one);
+        }
+        List<LocalNode> region = cluster.nodesIn(node.region());
+        List<LocalNode> others =
+                victims.stream().filter(other -> !region.contains(other)).toList();
+        LocalNode restarted = others.get(random.nextInt(others.size()));
+        Runnable freeze = () -> region.forEach(LocalNode::pause);
+        Runnable freezeAndRestart = () -> {
+            freeze.run();
+            LockSupport.parkNanos(SETTLING.toNanos());
+            restarted.kill();
+            restarted.start();
+            restarted.awaitListening();
+            cluster.awaitServing(Nemesis.RECOVERY_PATIENCE);
+        };
+        Runnable replace = () -> {
+            region.forEach(LocalNode::destroy);
+            region.forEach(LocalNode::start);
+        };
+        return List.of(
+                new Fault(DESTROY_REGION, node.region(), freeze, replace),
+                one,
+                new Fault(
+                        DESTROY_REGION_AND_RESTART,
+                        node.region() + ", " + restarted.name(),
+                        freezeAndRestart,
+                        replace));
     }
 
     private List<Fault> partitions(LocalNode node) {
