@@ -72,10 +72,16 @@ public interface Kernel {
     /** Replaces the source of pressure, which is at first {@link Pressure#NONE}. */
     void heed(Pressure pressure);
 
+    /** For how much of the time since the last call it has worked, by the clock of its {@link Pressure}. */
+    double takeBusyShare();
+
     Census census();
 
     /** The connections that have the most under way, largest first. */
     List<Backlog> backlogs(int limit);
+
+    /** The vats and sessions that have lately taken the most time, busiest first. */
+    List<VatLoad> busiestVats(int limit);
 
     /** All the failures that nobody observed, oldest first. There may be millions: {@link #examine} reads them by the page. */
     List<Unobserved> failures();

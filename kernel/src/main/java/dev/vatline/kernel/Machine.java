@@ -38,6 +38,10 @@ final class Machine implements Kernel {
 
     private Pressure pressure = Pressure.NONE;
 
+    /** The time spent on packets, tasks and seals since {@link #workSinceNanos}. */
+    private long workNanos;
+
+    private long workSinceNanos;
     private boolean hasStarted;
     private long steadyMillis;
     private long aheadSinceMillis;
@@ -67,6 +71,7 @@ final class Machine implements Kernel {
         }
         store.advanceTime(aheadFromMillis + (steadyMillis - aheadSinceMillis) / 2);
         protocol.links.setTime(steadyMillis);
+        hosting.meters.setTime(steadyMillis);
         if (!hasStarted) {
             hasStarted = true;
             protocol.links.resume();
@@ -81,10 +86,12 @@ final class Machine implements Kernel {
 
     @Override
     public void receive(int peer, byte[] packet) {
+        long startNanos = pressure.nanos();
         store.noteBytes(packet.length);
         // No vat has serial number zero.
         agenda.workFor(Names.of(Math.floorMod(peer, Names.MAX_KERNELS), 0, Names.Kind.RECORD));
         protocol.router.receive(peer, packet);
+        workNanos += pressure.nanos() - startNanos;
     }
 
     @Override
@@ -99,9 +106,11 @@ final class Machine implements Kernel {
 
     @Override
     public void receiveFromClient(long connection, byte[] packet) {
+        long startNanos = pressure.nanos();
         store.noteBytes(packet.length);
         agenda.workFor(hosting.clients.flowOf(connection));
         hosting.clients.receive(connection, packet);
+        workNanos += pressure.nanos() - startNanos;
     }
 
     @Override
@@ -112,6 +121,7 @@ final class Machine implements Kernel {
 
     @Override
     public boolean work(int budget) {
+        long startNanos = pressure.nanos();
         for (int rung = 0; rung < STEP_ALARMS && alarms.dueMillis() <= store.timeMillis(); rung++) {
             Alarms.Alarm alarm = alarms.takeFirst();
             agenda.workFor(alarm.vat());
@@ -130,6 +140,7 @@ final class Machine implements Kernel {
                 break;
             }
         }
+        workNanos += pressure.nanos() - startNanos;
         return agenda.hasTask(pressure.admitsHeavyWork()) || alarms.dueMillis() <= store.timeMillis();
     }
 
@@ -165,12 +176,15 @@ final class Machine implements Kernel {
 
     @Override
     public List<Output> seal() {
+        long startNanos = pressure.nanos();
         List<Output> outputs = new ArrayList<>();
         protocol.links.seal(outputs);
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
+        hosting.seal();
         store.flush();
         lazySealMillis = NEVER;
+        workNanos += pressure.nanos() - startNanos;
         return outputs;
     }
 
@@ -182,6 +196,16 @@ final class Machine implements Kernel {
     @Override
     public void heed(Pressure source) {
         pressure = source;
+        workSinceNanos = source.nanos();
+    }
+
+    @Override
+    public double takeBusyShare() {
+        long nowNanos = pressure.nanos();
+        double share = (double) workNanos / Math.max(1, nowNanos - workSinceNanos);
+        workNanos = 0;
+        workSinceNanos = nowNanos;
+        return share;
     }
 
     @Override
@@ -215,6 +239,11 @@ final class Machine implements Kernel {
     @Override
     public List<Backlog> backlogs(int limit) {
         return protocol.connections.backlogs(EXAMINED_CONNECTIONS, limit);
+    }
+
+    @Override
+    public List<VatLoad> busiestVats(int limit) {
+        return hosting.meters.busiest(limit);
     }
 
     @Override
@@ -263,6 +292,7 @@ final class Machine implements Kernel {
             case VAT -> {
                 hosting.lookahead.beforeSlice(task.subject());
                 steps = hosting.scheduler.run(task.subject(), budget, slice);
+                hosting.meters.charge(task.subject(), slice.elapsedNanos());
             }
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
             case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
@@ -273,7 +303,7 @@ final class Machine implements Kernel {
     }
 
     private void noteLazyChanges() {
-        if (hasStarted && lazySealMillis == NEVER && store.hasChanges()) {
+        if (hasStarted && lazySealMillis == NEVER && (store.hasChanges() || !store.savedSizes.isComplete())) {
             lazySealMillis = steadyMillis + settings.lazyMillis();
         }
     }

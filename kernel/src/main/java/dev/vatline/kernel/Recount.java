@@ -3,6 +3,7 @@ package dev.vatline.kernel;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.order.Tally;
 import dev.vatline.kernel.vat.VatTally;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,10 +19,13 @@ public final class Recount {
      */
     public static List<String> check(Map<Integer, ? extends Rows> kernels) {
         Tally tally = new Tally();
+        List<String> problems = new ArrayList<>();
         new TreeMap<>(kernels).forEach((id, rows) -> {
             tally.read(rows);
             VatTally.read(id, rows, tally);
+            problems.addAll(VatTally.checkSizes(id, rows, tally));
         });
-        return tally.problems();
+        problems.addAll(tally.problems());
+        return problems;
     }
 }

@@ -2,6 +2,7 @@ package dev.vatline.node;
 
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.Storage;
+import dev.vatline.node.load.Cpu;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
@@ -22,4 +23,5 @@ public record Machine(
         Storage storage,
         LogTuning logTuning,
         long seed,
-        Supplier<Usage> usage) {}
+        Supplier<Usage> usage,
+        Cpu cpu) {}

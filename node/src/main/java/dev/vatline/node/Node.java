@@ -15,6 +15,7 @@ import dev.vatline.node.client.ClientAcceptor;
 import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.map.MapSync;
 import dev.vatline.node.map.TokenCheck;
@@ -56,6 +57,7 @@ public final class Node implements Acceptor {
     private final Loop firstLoop;
     private final ControlPath control;
     private final Shards shards;
+    private final LoadMonitor load;
     private final MapSync map;
     private final TokenCheck tokens;
     private final AdminRouter adminRouter;
@@ -78,6 +80,7 @@ public final class Node implements Acceptor {
                         new Shard(number, self, machine, options, control, leaders, seeds.split(), new FromShards()))
                 .toList());
 
+        load = new LoadMonitor(machine, shards, tuning.balances());
         PeerRouter peers = shards.first().peers;
         map = new MapSync(firstLoop, self, machine.storage(), peers, tuning.checkInMillis(), new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
@@ -112,6 +115,7 @@ public final class Node implements Acceptor {
         node.firstLoop.execute(node.map::start);
         node.firstLoop.execute(node.clocks::start);
         node.control.start();
+        node.load.start();
         return node;
     }
 
@@ -200,6 +204,7 @@ public final class Node implements Acceptor {
     public void stop(Runnable then) {
         firstLoop.execute(map::stop);
         control.stop();
+        load.stop();
         firstLoop.execute(clocks::stop);
         shards.<Boolean>ask(
                 (shard, done) -> shard.replicas.handOver(() -> done.accept(true)),
@@ -282,6 +287,11 @@ public final class Node implements Acceptor {
         @Override
         public PeerMessage.Leader leaderOfMap() {
             return shards.first().replicas.leaderOf(Charter.KEEPERS);
+        }
+
+        @Override
+        public void measureLoad(Consumer<LoadReport> then) {
+            load.measure(then);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.config.NodeConfig;
+import dev.vatline.node.load.Cpu;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Exporter;
 import dev.vatline.node.telemetry.Usage;
@@ -68,7 +69,8 @@ public final class NodeProcess implements AutoCloseable {
                 folder.storage(),
                 LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
                 new SecureRandom().nextLong(),
-                Usage::ofThisProcess);
+                Usage::ofThisProcess,
+                new Cpu.Real());
         Code programs = new ClassPathProgram(loaderOf(config.programs()));
         Tuning tuning = config.tuning()
                 .forHeap(Runtime.getRuntime().maxMemory(), founding.layout().kernelsPerNode());

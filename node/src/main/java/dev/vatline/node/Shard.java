@@ -10,6 +10,8 @@ import dev.vatline.node.charter.Self;
 import dev.vatline.node.client.LoopClients;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.load.Activity;
+import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.peer.ControlPath;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.LogTransport;
@@ -36,6 +38,7 @@ import java.util.function.IntPredicate;
 final class Shard implements PeerRouter.Listener {
     private static final long TICK_NANOS = 1_000_000_000;
     private static final int REPORTED_BACKLOGS = 5;
+    private static final int REPORTED_VATS = 5;
 
     /** How much other loops may queue for this one. Past it their packets are dropped, and sent again later. */
     private static final long MAX_HANDED_BYTES = 64 << 20;
@@ -154,6 +157,10 @@ final class Shard implements PeerRouter.Listener {
         List<Backlog> backlogs = new ArrayList<>();
         List<KernelDriver> drivers = replicas.drivers();
         drivers.forEach(driver -> driver.tell(kernel -> backlogs.addAll(kernel.backlogs(REPORTED_BACKLOGS))));
+        List<Activity.Busy> busiest = new ArrayList<>();
+        drivers.forEach(driver -> driver.tell(kernel ->
+                kernel.busiestVats(REPORTED_VATS).forEach(vat -> busiest.add(new Activity.Busy(driver.id(), vat)))));
+        MapLeader keeper = replicas.mapLeader();
         return new NodeReport(
                 self.id(),
                 self.charter().version(),
@@ -163,7 +170,8 @@ final class Shard implements PeerRouter.Listener {
                 replicas.all().stream().map(ReplicaHost::report).toList(),
                 backlogs,
                 meters.read(tracer, peers.channels().bytesSent(), usage),
-                ClockReport.of(time, loop, replicas.drivers()));
+                ClockReport.of(time, loop, replicas.drivers()),
+                new Activity(busiest, keeper == null ? List.of() : keeper.moves()));
     }
 
     void stop(Runnable then) {

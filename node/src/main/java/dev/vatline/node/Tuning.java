@@ -12,6 +12,7 @@ import dev.vatline.node.peer.Crowding;
  * @param secondCopies whether packets between regions may go twice, to hide a lost one
  * @param maxClients how many clients may be connected to this node at once
  * @param crowd when a node has its neighbours gather its packets. Only tests change it.
+ * @param balances whether it reports its load, so that work can be moved off it
  */
 public record Tuning(
         Settings kernel,
@@ -20,7 +21,8 @@ public record Tuning(
         int warmNodes,
         boolean secondCopies,
         int maxClients,
-        Crowding.Threshold crowd) {
+        Crowding.Threshold crowd,
+        boolean balances) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
 
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
@@ -32,19 +34,33 @@ public record Tuning(
             int warmNodes,
             boolean secondCopies,
             int maxClients) {
-        this(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, Crowding.Threshold.DEFAULT);
+        this(
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                warmNodes,
+                secondCopies,
+                maxClients,
+                Crowding.Threshold.DEFAULT,
+                true);
     }
 
     public Tuning with(Crowding.Threshold threshold) {
-        return new Tuning(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, threshold);
+        return new Tuning(
+                kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, threshold, balances);
     }
 
     public Tuning with(Settings settings) {
-        return new Tuning(settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd);
+        return new Tuning(
+                settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, balances);
     }
 
     public Tuning withDeadAfterMillis(long millis) {
-        return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients, crowd);
+        return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients, crowd, balances);
+    }
+
+    public Tuning withBalancing(boolean isOn) {
+        return new Tuning(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, isOn);
     }
 
     /** With the limits on memory that fit this heap. */
@@ -56,6 +72,7 @@ public record Tuning(
                 warmNodes,
                 secondCopies,
                 (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT),
-                crowd);
+                crowd,
+                balances);
     }
 }

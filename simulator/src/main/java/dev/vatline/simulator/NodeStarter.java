@@ -58,7 +58,8 @@ final class NodeStarter {
                 disk.storage(),
                 plan.logTuning.apply(host.name()),
                 engine.newRandom().nextLong(),
-                () -> Usage.NONE);
+                () -> Usage.NONE,
+                host.processor());
         Node node = Node.start(
                 host.name(),
                 founding,

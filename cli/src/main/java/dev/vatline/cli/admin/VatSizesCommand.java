@@ -3,8 +3,11 @@ package dev.vatline.cli.admin;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.VatSizes;
 import dev.vatline.node.diagnosis.Words;
+import dev.vatline.node.load.Move;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Help.Visibility;
@@ -22,18 +25,25 @@ public class VatSizesCommand extends Diagnosis<VatSizes> {
             showDefaultValue = Visibility.NEVER)
     private String prefix = "";
 
-    @Option(names = "--by", paramLabel = "ORDER", description = "What comes first: size, backlog or name.")
+    @Option(names = "--by", paramLabel = "ORDER", description = "What comes first: size, backlog, calls, cpu or name.")
     private VatSizes.Order order = VatSizes.Order.SIZE;
 
     @Option(names = "--limit", paramLabel = "N", converter = Limit.class, description = "How many to show.")
     private int limit = 40;
 
-    @Option(names = "--quick", description = "Leave out the sizes, which take a read of all that is saved.")
+    @Option(names = "--moves", paramLabel = "N", description = "How many of the last 100 moves to show.")
+    private int moves = 5;
+
+    @Option(names = "--quick", description = "Leave out the sizes.")
     private boolean quick;
+
+    @Option(names = "--exact", description = "Count the sizes by reading all that is saved, which slows calls.")
+    private boolean exact;
 
     @Override
     final VatSizes gather(Probe probe) {
-        return VatSizes.list(probe, prefix, order, limit, !quick);
+        VatSizes.Counting counting = exact ? VatSizes.Counting.EXACT : VatSizes.Counting.COUNTERS;
+        return VatSizes.list(probe, prefix, order, limit, quick ? VatSizes.Counting.NONE : counting);
     }
 
     @Override
@@ -42,6 +52,8 @@ public class VatSizesCommand extends Diagnosis<VatSizes> {
                 "NAME",
                 "ID",
                 "KERNEL",
+                "CALLS/S",
+                "CPU",
                 "INBOX",
                 "HELD BACK",
                 "UNDELIVERED",
@@ -56,23 +68,42 @@ public class VatSizesCommand extends Diagnosis<VatSizes> {
                     vat.isClient() ? "client " + vat.name() : vat.name(),
                     vat.id(),
                     vat.kernel(),
+                    String.format(Locale.ROOT, "%.1f", vat.callsPerSecond()),
+                    String.format(Locale.ROOT, "%.1f%%", 100 * vat.cores()),
                     vat.inbox(),
                     vat.heldBack(),
                     Words.size(vat.undeliveredBytes()),
                     vat.isCut() ? "cut" : vat.isPaced() ? "paced" : "ok"));
             if (!quick) {
+                String about = vat.isEstimate() ? "~" : "";
                 cells.addAll(List.of(
                         vat.objects(),
-                        vat.tableRows(),
+                        about + vat.tableRows(),
                         vat.references(),
                         vat.continuations(),
-                        Words.size(vat.savedBytes())));
+                        about + Words.size(vat.savedBytes())));
             }
             columns.add(cells.toArray());
         }
         System.out.print(list.vats().isEmpty() ? "No vats." + System.lineSeparator() : columns);
         if (list.count() > list.vats().size()) {
             say("These are " + list.vats().size() + " of " + list.count() + ". Use --limit or --prefix for others.");
+        }
+        printMoves(list.moves());
+    }
+
+    private void printMoves(List<Move> all) {
+        if (!all.isEmpty() && moves > 0) {
+            Columns columns = new Columns("MOVED", "WHAT", "FROM", "TO", "BECAUSE");
+            all.stream()
+                    .limit(moves)
+                    .forEach(move -> columns.add(
+                            Instant.ofEpochSecond(move.atMillis() / 1000),
+                            move.what(),
+                            move.from(),
+                            move.to(),
+                            move.reason()));
+            System.out.print(System.lineSeparator() + columns);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.platform.Address;
@@ -93,7 +94,8 @@ final class MadeUpCluster {
                         0,
                         0,
                         Usage.NONE),
-                new ClockReport(true, 0, List.of()));
+                new ClockReport(true, 0, List.of()),
+                Activity.NONE);
     }
 
     private static ReplicaReport replica(int kernel, @Nullable Census census) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.Collections;
@@ -71,7 +72,8 @@ class NodeMetricsTest {
                 Usage.NONE);
         Exposition out = new Exposition();
         ClockReport clock = new ClockReport(true, -90_500, List.of(new ClockReport.KernelTime(4, 2_000)));
-        NodeMetrics.write(new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals, clock), mayName, out);
+        NodeMetrics.write(
+                new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals, clock, Activity.NONE), mayName, out);
         return out.toString();
     }
 }

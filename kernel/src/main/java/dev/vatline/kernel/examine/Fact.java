@@ -1,6 +1,7 @@
 package dev.vatline.kernel.examine;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.ParkedTurn;
@@ -136,7 +137,13 @@ public sealed interface Fact {
             boolean isEnding,
             long inboxHead,
             long inboxLength,
-            long notices)
+            long notices,
+            VatLoad load)
+            implements Fact {}
+
+    /** What a vat has saved, by its counters. If they are an estimate, that is of its tables' rows and their bytes. */
+    record Sizes(
+            long vat, long objects, long tableRows, long references, long continuations, long bytes, boolean isEstimate)
             implements Fact {}
 
     /** A session's client. The times mean something only while it is not connected. */

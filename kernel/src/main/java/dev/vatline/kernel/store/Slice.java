@@ -17,7 +17,7 @@ public final class Slice {
         startNanos = pressure.nanos();
     }
 
-    long elapsedNanos() {
+    public long elapsedNanos() {
         return pressure.nanos() - startNanos;
     }
 

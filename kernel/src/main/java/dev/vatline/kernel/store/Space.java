@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
  * it says otherwise here.
  */
 public enum Space {
-    /** No more key. The format's version, the next serial number, the time, the last blob's number, and each table's size. See also {@link Restored}. */
+    /** No more key. The format's version, the next serial number, the time, the last blob's number, and each table's size. See also {@link Restored} and {@link SavedSizes}. */
     HEADER(0),
     /** (flow, 0): where the flow's tasks start and end. */
     AGENDA_SPAN(1),
@@ -103,7 +103,9 @@ public enum Space {
     /** (peer and first sequence number, index): a part of a large bundle in {@link #OUTBOXES}. */
     LEAVING_CHUNKS(45),
     /** (first position, index): a part of a large bundle whose last part has not arrived. */
-    ARRIVED_CHUNKS(46);
+    ARRIVED_CHUNKS(46),
+    /** (vat, 0): how much it has saved. See {@link SavedSizes}. */
+    SAVED_SIZES(47);
 
     /** One more than the highest code. */
     static final int CODES = values().length;

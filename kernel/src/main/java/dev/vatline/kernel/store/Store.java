@@ -19,6 +19,8 @@ public final class Store {
     private static final int FULL_BATCH_CHANGES = 5_000;
     private static final int FULL_BATCH_BYTES = 4 << 20;
 
+    public final SavedSizes savedSizes;
+
     final Blobs blobs;
 
     private final int kernel;
@@ -44,6 +46,10 @@ public final class Store {
         if (header != null) {
             readHeader(new Decoder(header));
         }
+        savedSizes = new SavedSizes(this);
+        if (header != null) {
+            savedSizes.resume(sizes[Space.VATS.code()] > 1);
+        }
     }
 
     public int kernel() {
@@ -53,7 +59,8 @@ public final class Store {
     /** Opens the one table of a space. */
     public <V> Table<V> table(Space space, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
         Table<V> table = new Table<>(this, space, sizes[space.code()], writer, reader);
-        tables.add(table);
+        // Flushing any other table changes that of the saved sizes, which was opened first and so stays last.
+        tables.add(Math.max(0, tables.size() - 1), table);
         return table;
     }
 
@@ -111,6 +118,13 @@ public final class Store {
                 .sum();
     }
 
+    Table<?> tableOf(Space space) {
+        return tables.stream()
+                .filter(table -> table.space() == space)
+                .findFirst()
+                .orElseThrow();
+    }
+
     public boolean hasChanges() {
         return changes > 0;
     }
@@ -139,6 +153,9 @@ public final class Store {
     public void flush() {
         boolean changed = changes > 0;
         for (Table<?> table : tables) {
+            if (table.space() == Space.SAVED_SIZES) {
+                savedSizes.removeEmptied();
+            }
             table.flush(cachedRows);
             sizes[table.space().code()] = table.size();
         }

@@ -22,6 +22,7 @@ public final class Table<V> {
 
     private final Store store;
     private final Space space;
+    private final boolean isCounted;
     private final BiConsumer<V, Encoder> writer;
     private final Function<Decoder, V> reader;
     private final Slots<V> cache = new Slots<>();
@@ -39,6 +40,7 @@ public final class Table<V> {
     Table(Store store, Space space, long size, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
         this.store = store;
         this.space = space;
+        isCounted = SavedSizes.SPACES.contains(space);
         this.size = size;
         this.writer = writer;
         this.reader = reader;
@@ -174,6 +176,12 @@ public final class Table<V> {
         return keys(new Key(0, 0), new Key(Long.MAX_VALUE, Long.MAX_VALUE), Integer.MAX_VALUE);
     }
 
+    /** The size of a row that is known to be stored, as it was last written. */
+    int storedBytes(Key key) {
+        Slot<V> slot = cache.get(key.major(), key.minor());
+        return Objects.requireNonNull(slot != null ? slot : load(key.major(), key.minor())).sizeBytes;
+    }
+
     Space space() {
         return space;
     }
@@ -246,6 +254,7 @@ public final class Table<V> {
 
     private void write(Slot<V> slot) {
         V value = slot.value;
+        int bytesBefore = slot.sizeBytes;
         if (value != null) {
             byte[] bytes = store.blobs.encode(value, writer);
             if (slot.isStored) {
@@ -258,6 +267,10 @@ public final class Table<V> {
             store.rows().delete(Key.toBytes(space, slot.major, slot.minor));
             cache.remove(slot);
             noteStored(slot, 0, List.of());
+        }
+        if (isCounted) {
+            int rows = (value == null ? 0 : 1) - (slot.isStored ? 1 : 0);
+            store.savedSizes.tableRowChanged(space, slot.major, slot.minor, rows, (long) slot.sizeBytes - bytesBefore);
         }
         slot.isStored = value != null;
     }

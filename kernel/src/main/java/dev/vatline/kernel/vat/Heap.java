@@ -5,6 +5,7 @@ import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.CLists;
+import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -89,10 +90,15 @@ final class Heap {
     /** Saves a row, or deletes it if {@code row} is null. */
     void put(long vat, long owner, byte[] key, @Nullable Value row) {
         byte[] whole = key(owner, key);
-        boolean isFetched = exports.rowHistory(owner).needsOldRow(row);
+        boolean isFetched = exports.rowHistory(owner).needsOldRow(row) || store.savedSizes.needsOldRow(vat, whole);
         Value old = isFetched ? row(whole) : null;
         boolean isAbsent = isFetched && old == null;
         clists.replace(vat, owner, old, row);
+        if (isFetched) {
+            store.savedSizes.objectRowChanged(vat, whole, old, row);
+        } else {
+            store.savedSizes.objectRowChangedUnread(vat);
+        }
         store.noteBytes((old == null ? 0L : old.sizeBytes()) + (row == null ? 0 : row.sizeBytes()));
         if (row != null) {
             byte[] bytes = store.encode(row, Value::write);
@@ -106,6 +112,14 @@ final class Heap {
             recent.put(whole, null);
             store.rowsToChange().delete(whole);
         }
+    }
+
+    /** Counts a few more of the rows that were saved before there were counters, if any are left. */
+    void countMore() {
+        store.savedSizes.countMore(owner -> {
+            Export export = exports.find(owner);
+            return export == null ? owner : export.vat();
+        });
     }
 
     /** Deletes some of an owner's rows, and returns whether there may be more. */

@@ -20,19 +20,23 @@ public final class Hosting {
     public final Clients clients;
     public final Examination.Reader facts;
     public final Breaking breaking;
+    public final VatMeters meters;
+    private final Heap heap;
     private final Turns turns;
     private final Requests requests;
 
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
         Vats vats = new Vats(store, settings, agenda);
         protocol = new Protocol(store, settings, agenda, alarms, vats, this::recordUnobserved);
-        Heap heap = new Heap(store, settings, protocol.clists, protocol.exports);
+        meters = new VatMeters(vats);
+        heap = new Heap(store, settings, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
         failures = new Failures(store, vats, continuations, protocol.replies);
         ParkedTurns parkedTurns = new ParkedTurns(store, vats);
         Effects effects = new Effects(store, vats, heap, continuations, parkedTurns, protocol);
         Pacing pacing = new Pacing(store, vats, alarms, protocol);
-        turns = new Turns(store, settings.caps(), programs, heap, continuations, effects, failures, pacing, protocol);
+        turns = new Turns(
+                store, settings.caps(), programs, heap, continuations, effects, failures, pacing, protocol, meters);
         parking = new Parking(store, vats, continuations, pacing, turns, parkedTurns, protocol);
         Events events = new Events(store, protocol.clists);
         OpenCalls openCalls = new OpenCalls(store, vats, events, failures, protocol);
@@ -47,7 +51,7 @@ public final class Hosting {
                 requests,
                 new Reports(store, settings.caps(), protocol.connections, sessions, events));
 
-        facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking);
+        facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking, meters);
         breaking = new Breaking(vats, pacing, parking, openCalls, protocol);
         lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
         scheduler = new Scheduler(store, vats, heap, continuations, pacing, turns, parking, sessions, protocol);
@@ -56,6 +60,11 @@ public final class Hosting {
     public void observe(Observer observer) {
         turns.observer = observer;
         requests.observer = observer;
+    }
+
+    /** Comes before each flush. */
+    public void seal() {
+        heap.countMore();
     }
 
     private void recordUnobserved(Outcome.Failure failure) {

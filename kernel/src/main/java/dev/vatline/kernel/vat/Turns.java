@@ -31,6 +31,7 @@ final class Turns {
     private final Pacing pacing;
     private final Continuations continuations;
     private final Protocol protocol;
+    private final VatMeters meters;
     Observer observer = Observer.NONE;
 
     Turns(
@@ -42,7 +43,8 @@ final class Turns {
             Effects effects,
             Failures failures,
             Pacing pacing,
-            Protocol protocol) {
+            Protocol protocol,
+            VatMeters meters) {
         this.store = store;
         this.caps = caps;
         this.programs = programs;
@@ -52,6 +54,7 @@ final class Turns {
         this.pacing = pacing;
         this.continuations = continuations;
         this.protocol = protocol;
+        this.meters = meters;
     }
 
     /** Whether the vat's code is in memory, so that its turns would not hold up the others. */
@@ -83,6 +86,7 @@ final class Turns {
         Trace trace = observer.turnStarted(
                 call.context().trace(), call.via(), watcher == null ? Names.NONE : watcher.ticket());
         Actor actor = actor(vat, call, trace);
+        meters.called();
         Turn turn = new View(vat, actor, call.steps().first().value(), false, grant).run();
         if (turn.isParked()) {
             return turn;

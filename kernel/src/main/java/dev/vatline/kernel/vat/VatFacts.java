@@ -13,6 +13,7 @@ import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.OrderFacts;
 import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.Value;
@@ -21,7 +22,14 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Every kind of row, for an operator. Those of vats and sessions are read here. */
-record VatFacts(Store store, Settings settings, Links links, Sessions sessions, Failures failures, Parking parking)
+record VatFacts(
+        Store store,
+        Settings settings,
+        Links links,
+        Sessions sessions,
+        Failures failures,
+        Parking parking,
+        VatMeters meters)
         implements Examination.Reader {
     @Override
     public List<? extends Fact> read(Space space, byte[] bytes, Decoder in, int valueBytes) {
@@ -39,8 +47,10 @@ record VatFacts(Store store, Settings settings, Links links, Sessions sessions, 
                         vat.isEnding,
                         vat.inbox.head(),
                         vat.inbox.length(),
-                        vat.notices.length()));
+                        vat.notices.length(),
+                        meters.of(vat.id, "")));
             }
+            case SAVED_SIZES -> List.of(SavedSizes.describe(key.major(), in, store.savedSizes.isComplete()));
             case SESSIONS -> List.of(attendance(Session.read(in)));
             case STATES -> List.of(new Fact.Saved(key.minor(), new byte[0], Excerpt.of(Value.read(in), valueBytes)));
             case OBJECT_ROWS ->

@@ -2,15 +2,22 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Tally;
 import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Value;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
 
 /** What vats have saved, for a recount. */
 public final class VatTally {
@@ -47,6 +54,31 @@ public final class VatTally {
                 case Mail.Unheld _, Mail.Resume _, Mail.RetryParked _ -> {}
             }
         });
+    }
+
+    /** What is wrong with the counters of what vats have saved. Their kernel must have been {@linkplain #read read}. */
+    public static List<String> checkSizes(int kernel, Rows rows, Tally tally) {
+        Map<Long, long[]> excess = new TreeMap<>();
+        ObjIntConsumer<Long> count = (vat, column) -> excess.computeIfAbsent(vat, _ -> new long[4])[column]++;
+        Space.STATES.forEach(rows, (key, _) -> count.accept(key.major(), 0));
+        Space.ENTRIES.forEach(rows, (key, _) -> count.accept(key.major(), 1));
+        Space.CONTINUATIONS.forEach(rows, (key, _) -> count.accept(key.major(), 2));
+        Space.OBJECT_ROWS.forEach(rows, (key, _) -> count.accept(tally.vatOf(key.major(), key.major()), 3));
+        Space.SAVED_SIZES.forEach(rows, (key, in) -> {
+            Fact.Sizes sizes = SavedSizes.describe(key.major(), in, true);
+            long[] found = excess.computeIfAbsent(key.major(), _ -> new long[4]);
+            found[0] -= sizes.objects();
+            found[1] -= sizes.references();
+            found[2] -= sizes.continuations();
+            found[3] -= sizes.isEstimate() ? found[3] : sizes.tableRows();
+        });
+        return excess.entrySet().stream()
+                .filter(vat -> SavedSizes.isListed(kernel, vat.getKey()))
+                .filter(vat -> Arrays.stream(vat.getValue()).anyMatch(more -> more != 0))
+                .map(vat -> Names.show(vat.getKey())
+                        + " has more objects, references, continuations and rows than it has counted: "
+                        + Arrays.toString(vat.getValue()))
+                .toList();
     }
 
     private static void readStalls(Rows rows, Tally tally) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -109,8 +110,9 @@ class ExaminationTest {
 
     @Test
     void vatsAreChosenByTheStartOfTheirNames() {
-        Fact bank = put(Space.VATS, 1, 0, 0, new Fact.Hosted(1, "bank/1", "", false, false, 0, 0, 0));
-        put(Space.VATS, 2, 0, 0, new Fact.Hosted(2, "shop/1", "", false, false, 0, 0, 0));
+        VatLoad idle = new VatLoad(1, "", 0, 0, 0);
+        Fact bank = put(Space.VATS, 1, 0, 0, new Fact.Hosted(1, "bank/1", "", false, false, 0, 0, 0, idle));
+        put(Space.VATS, 2, 0, 0, new Fact.Hosted(2, "shop/1", "", false, false, 0, 0, 0, idle));
 
         assertThat(facts(Query.of(Range.all(Space.VATS)).named("bank/"))).containsExactly(bank);
     }

@@ -3,6 +3,7 @@ package dev.vatline.node.admin;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.load.Move;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -68,6 +69,13 @@ public final class Health {
                 .map(lead -> lead.report.census())
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** The cluster's latest moves, newest first. There are none while the map has no leader. */
+    public List<Move> moves() {
+        Lead lead = lead(Charter.KEEPERS);
+        NodeReport keeper = lead == null ? null : node(lead.node);
+        return keeper == null ? List.of() : keeper.activity().moves();
     }
 
     /** Whether each kernel is led by the node that the map prefers. */

@@ -3,6 +3,7 @@ package dev.vatline.node.admin;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Backlog;
+import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,7 +24,8 @@ public record NodeReport(
         List<ReplicaReport> replicas,
         List<Backlog> backlogs,
         Vitals vitals,
-        ClockReport clock) {
+        ClockReport clock,
+        Activity activity) {
     /** Adds the report of another of the same node's loops. */
     public NodeReport plus(NodeReport other) {
         return new NodeReport(
@@ -35,7 +37,8 @@ public record NodeReport(
                 Stream.concat(replicas.stream(), other.replicas.stream()).toList(),
                 Stream.concat(backlogs.stream(), other.backlogs.stream()).toList(),
                 vitals.plus(other.vitals),
-                clock.plus(other.clock));
+                clock.plus(other.clock),
+                activity.plus(other.activity));
     }
 
     void write(Encoder out) {
@@ -46,6 +49,7 @@ public record NodeReport(
         });
         Records.write(vitals, out);
         Records.write(clock, out);
+        Records.write(activity, out);
     }
 
     static NodeReport read(Decoder in) {
@@ -58,6 +62,7 @@ public record NodeReport(
                 in.list(ReplicaReport::read),
                 in.list(from -> new Backlog(from.text(), from.count() - 1, from.number(), from.flag(), from.flag())),
                 Records.read(Vitals.class, in),
-                Records.read(ClockReport.class, in));
+                Records.read(ClockReport.class, in),
+                Records.read(Activity.class, in));
     }
 }

@@ -233,6 +233,7 @@ public final class ConfigFile {
     private static Tuning tuning(Section top) {
         Section section = top.section(
                 "tuning",
+                "balance",
                 "dead_after",
                 "check_in",
                 "warm_nodes",
@@ -245,21 +246,22 @@ public final class ConfigFile {
         Tuning usual = Tuning.DEFAULT;
         Settings kernel = usual.kernel();
         return new Tuning(
-                new Settings(
-                        section.number("cached_rows", kernel.cachedRows(), 100, Integer.MAX_VALUE),
-                        kernel.lazyMillis(),
-                        kernel.resendMillis(),
-                        section.millis("session_lifetime", kernel.sessionMillis(), 1000),
-                        section.millis("lasting_session_lifetime", kernel.lastingSessionMillis(), 1000),
-                        section.millis("idempotency_lifetime", kernel.idempotencyMillis(), 1000),
-                        caps(top),
-                        kernel.convoyMessages(),
-                        kernel.blobBytes(),
-                        kernel.chunkBytes()),
-                section.millis("check_in", usual.checkInMillis(), 100),
-                section.millis("dead_after", usual.deadAfterMillis(), 1000),
-                section.number("warm_nodes", usual.warmNodes(), 0, Integer.MAX_VALUE),
-                section.flag("second_copies", usual.secondCopies()),
-                section.number("max_clients", usual.maxClients(), 1, Integer.MAX_VALUE));
+                        new Settings(
+                                section.number("cached_rows", kernel.cachedRows(), 100, Integer.MAX_VALUE),
+                                kernel.lazyMillis(),
+                                kernel.resendMillis(),
+                                section.millis("session_lifetime", kernel.sessionMillis(), 1000),
+                                section.millis("lasting_session_lifetime", kernel.lastingSessionMillis(), 1000),
+                                section.millis("idempotency_lifetime", kernel.idempotencyMillis(), 1000),
+                                caps(top),
+                                kernel.convoyMessages(),
+                                kernel.blobBytes(),
+                                kernel.chunkBytes()),
+                        section.millis("check_in", usual.checkInMillis(), 100),
+                        section.millis("dead_after", usual.deadAfterMillis(), 1000),
+                        section.number("warm_nodes", usual.warmNodes(), 0, Integer.MAX_VALUE),
+                        section.flag("second_copies", usual.secondCopies()),
+                        section.number("max_clients", usual.maxClients(), 1, Integer.MAX_VALUE))
+                .withBalancing(section.flag("balance", usual.balances()));
     }
 }

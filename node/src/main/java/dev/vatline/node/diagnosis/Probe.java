@@ -10,6 +10,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.load.Move;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,6 +73,10 @@ public final class Probe {
 
     public long rowsRead() {
         return rowsRead;
+    }
+
+    List<Move> moves() {
+        return health.moves();
     }
 
     List<Integer> kernels() {

@@ -5,6 +5,7 @@ import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.load.Move;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -18,15 +19,26 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Vats and clients' sessions, with what they have saved and what waits for them. */
-public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) {
+/** Vats and clients' sessions, with how busy they are, what they have saved and what waits for them, and the latest moves. */
+public record VatSizes(List<Row> vats, long count, List<Move> moves, List<Integer> silentKernels) {
     private static final int MOST_VATS = 2_000_000;
 
     /** Which come first. */
     public enum Order {
         NAME,
         SIZE,
-        BACKLOG
+        BACKLOG,
+        CALLS,
+        CPU
+    }
+
+    /** How the sizes are found. */
+    public enum Counting {
+        /** They are left at zero. */
+        NONE,
+        COUNTERS,
+        /** By reading all that the vats' kernels have saved. */
+        EXACT
     }
 
     /**
@@ -37,6 +49,8 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
      * @param inbox mail that it has not read, and continuations that are ready to run
      * @param heldBack calls that wait for a paced object, or for a client's answer
      * @param undeliveredBytes what it has sent that is still under way. Below the soft limit, this is an estimate.
+     * @param cores the share of one core that its turns took, over the last five to ten seconds
+     * @param isEstimate whether {@code tableRows} and {@code savedBytes} are
      */
     public record Row(
             String name,
@@ -53,7 +67,10 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
             long heldBack,
             long undeliveredBytes,
             boolean isPaced,
-            boolean isCut) {}
+            boolean isCut,
+            double callsPerSecond,
+            double cores,
+            boolean isEstimate) {}
 
     private static final class Sums {
         final Map<Space, Long> rows = new EnumMap<>(Space.class);
@@ -63,6 +80,7 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
         long undeliveredBytes;
         boolean isPaced;
         boolean isCut;
+        boolean isEstimate;
 
         Row row(Fact.Hosted it) {
             return new Row(
@@ -80,12 +98,14 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
                     heldBack,
                     undeliveredBytes,
                     isPaced,
-                    isCut);
+                    isCut,
+                    it.load().callsPerSecond(),
+                    it.load().cores(),
+                    isEstimate);
         }
     }
 
-    /** {@code withSizes} reads all that the vats' kernels have saved. Without it, the sizes are zero. */
-    public static VatSizes list(Probe probe, String prefix, Order order, int limit, boolean withSizes) {
+    public static VatSizes list(Probe probe, String prefix, Order order, int limit, Counting counting) {
         Map<Long, Sums> sums = new HashMap<>();
         Set<Integer> kernels = new TreeSet<>();
         probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(prefix), (kernel, fact) -> {
@@ -106,7 +126,9 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
                         Range.all(Space.STALLS),
                         Range.all(Space.SESSIONS)),
                 (_, fact) -> add(fact, sums));
-        if (withSizes) {
+        if (counting == Counting.COUNTERS) {
+            probe.sweep(kernels, Query.of(Range.all(Space.SAVED_SIZES)), (_, fact) -> add(fact, sums));
+        } else if (counting == Counting.EXACT) {
             List<Range> saved = Stream.of(Space.STATES, Space.OBJECT_ROWS, Space.ENTRIES, Space.CONTINUATIONS)
                     .map(Range::all)
                     .toList();
@@ -117,6 +139,9 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
         Comparator<Row> first = switch (order) {
             case NAME -> byName;
             case SIZE -> Comparator.comparingLong(Row::savedBytes).reversed().thenComparing(byName);
+            case CALLS ->
+                Comparator.comparingDouble(Row::callsPerSecond).reversed().thenComparing(byName);
+            case CPU -> Comparator.comparingDouble(Row::cores).reversed().thenComparing(byName);
             case BACKLOG ->
                 Comparator.<Row>comparingLong(row -> row.inbox + row.heldBack)
                         .thenComparingLong(Row::undeliveredBytes)
@@ -130,6 +155,7 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
                         .limit(limit)
                         .toList(),
                 sums.size(),
+                probe.moves(),
                 probe.silentKernels());
     }
 
@@ -139,6 +165,15 @@ public record VatSizes(List<Row> vats, long count, List<Integer> silentKernels) 
                 update(all, total.vat(), sums -> {
                     sums.rows.merge(total.space(), total.rows(), Long::sum);
                     sums.savedBytes += total.bytes();
+                });
+            case Fact.Sizes sizes ->
+                update(all, sizes.vat(), sums -> {
+                    sums.rows.put(Space.STATES, sizes.objects());
+                    sums.rows.put(Space.OBJECT_ROWS, sizes.tableRows());
+                    sums.rows.put(Space.ENTRIES, sizes.references());
+                    sums.rows.put(Space.CONTINUATIONS, sizes.continuations());
+                    sums.savedBytes = sizes.bytes();
+                    sums.isEstimate = sizes.isEstimate();
                 });
             case Fact.Flow flow ->
                 update(all, flow.vat(), sums -> {

@@ -4,7 +4,9 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Which nodes the leading keeper hears from. A node's absence counts only while most of its region is present: when a
@@ -12,12 +14,15 @@ import java.util.Map;
  */
 final class CheckIns {
     private static final int MISSED_CHECK_INS = 3;
+    private static final long CATCHING_UP_MILLIS = 20_000;
 
     private final long startedMillis;
     private final long silentAfterMillis;
     private final long deadAfterMillis;
     private final Map<Integer, Long> heardMillis = new HashMap<>();
     private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
+    private Set<String> presentRegions = Set.of();
+    private long regionReturnedMillis;
     private long nowMillis;
 
     CheckIns(long nowMillis, long checkInMillis, long deadAfterMillis) {
@@ -40,6 +45,10 @@ final class CheckIns {
                 majorityByRegion.merge(node.region(), isPresent(node.id()) ? 1 : -1, Integer::sum);
             }
         }
+        Set<String> present = new HashSet<>(majorityByRegion.keySet());
+        present.removeIf(region -> majorityByRegion.getOrDefault(region, 0) <= 0);
+        regionReturnedMillis = presentRegions.containsAll(present) ? regionReturnedMillis : nowMillis;
+        presentRegions = present;
         for (Member node : map.nodes()) {
             if (isPresent(node.id()) || majorityByRegion.getOrDefault(node.region(), 0) <= 0) {
                 absentSinceMillis.remove(node.id());
@@ -47,6 +56,10 @@ final class CheckIns {
                 absentSinceMillis.putIfAbsent(node.id(), nowMillis);
             }
         }
+    }
+
+    long nowMillis() {
+        return nowMillis;
     }
 
     boolean isPresent(int node) {
@@ -57,6 +70,11 @@ final class CheckIns {
     boolean isDead(int node) {
         Long since = absentSinceMillis.get(node);
         return since != null && nowMillis - since >= deadAfterMillis;
+    }
+
+    /** Whether no region has just come back. Kernels are then working off backlogs, which says little about their load. */
+    boolean isCalm() {
+        return nowMillis - regionReturnedMillis >= CATCHING_UP_MILLIS;
     }
 
     /** Whether every node that is up has had time to be heard. */

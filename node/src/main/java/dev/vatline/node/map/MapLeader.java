@@ -1,9 +1,15 @@
 package dev.vatline.node.map;
 
 import dev.vatline.log.Leadership;
+import dev.vatline.node.balance.Decision;
+import dev.vatline.node.balance.Measurements;
+import dev.vatline.node.balance.Rests;
+import dev.vatline.node.balance.Shift;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.load.Move;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -12,9 +18,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The leader of the keepers' group, and so the only author of new charters. None is published before it commits. */
 public final class MapLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(MapLeader.class);
     private static final byte[] ROW = {0};
     private static final long PLAN_NANOS = 500_000_000;
 
@@ -34,6 +43,9 @@ public final class MapLeader {
     private final Outlet outlet;
     private final CheckIns roll;
     private final List<Seat> settled = new ArrayList<>();
+    private final Measurements measurements = new Measurements();
+    private final Rests rests = new Rests();
+    private final MoveLog moveLog;
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
@@ -45,6 +57,7 @@ public final class MapLeader {
         this.self = self;
         this.outlet = outlet;
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis);
+        moveLog = new MoveLog(leadership.rows());
         byte[] saved = leadership.rows().get(ROW);
         Charter committed = saved == null ? self.charter() : Charter.decode(saved);
         latest = committed;
@@ -55,6 +68,15 @@ public final class MapLeader {
 
     public void checkedIn(int node) {
         roll.heard(node, loop.steadyMillis());
+    }
+
+    public void reported(int node, LoadReport load) {
+        measurements.add(node, load);
+    }
+
+    /** The latest, newest first. */
+    public List<Move> moves() {
+        return moveLog.moves();
     }
 
     /**
@@ -110,11 +132,26 @@ public final class MapLeader {
             }
         }
         settled.clear();
-        Planner.step(draft, roll);
+        List<Move> moves = Planner.step(draft, roll, measurements, rests).stream()
+                .map(this::describe)
+                .toList();
+        moves.forEach(move -> LOG.info("Moving {}", move.describe()));
+        moveLog.add(moves);
         Charter next = draft.finish();
         if (next.version() > latest.version()) {
             commit(next, () -> {});
         }
+    }
+
+    private Move describe(Decision decision) {
+        Shift shift = decision.shift();
+        return new Move(
+                loop.wallMillis(),
+                shift.kind(),
+                Charter.show(shift.seat().kernel()),
+                latest.map().node(shift.from()).name(),
+                latest.map().node(shift.to()).name(),
+                decision.reason());
     }
 
     private void summonAbsent() {

@@ -4,6 +4,7 @@ import dev.vatline.base.MalformedException;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
@@ -15,6 +16,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,9 @@ public final class MapSync implements MapLeader.Outlet {
 
         /** What this node's own replica of the map says, if it has one. */
         PeerMessage.Leader leaderOfMap();
+
+        /** Ends a period of measurement, and gives its report to {@code then} on this loop. */
+        void measureLoad(Consumer<LoadReport> then);
     }
 
     private final Witnesses witnesses = new Witnesses();
@@ -60,6 +65,8 @@ public final class MapSync implements MapLeader.Outlet {
     private final Routes routes;
     private final long checkInMillis;
     private final Listener listener;
+    private LoadReport load = LoadReport.NONE;
+    private boolean isMeasuring;
     private long savedVersion;
     private int unansweredCheckIns;
     private long sweptVersion;
@@ -126,7 +133,12 @@ public final class MapSync implements MapLeader.Outlet {
                 }
             }
             case PeerMessage.CharterCopy(byte[] charter) -> offered(charter);
-            case PeerMessage.CheckIn _ -> count(sender, keeper);
+            case PeerMessage.CheckIn(LoadReport report) -> {
+                if (keeper != null) {
+                    keeper.reported(sender.node(), report);
+                }
+                count(sender, keeper);
+            }
             case PeerMessage.Settled(Seat seat, long version) -> {
                 if (keeper != null) {
                     keeper.settled(seat, version);
@@ -166,7 +178,7 @@ public final class MapSync implements MapLeader.Outlet {
 
     public void checkIn() {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            routes.send(Charter.KEEPERS, new PeerMessage.CheckIn(), true);
+            routes.send(Charter.KEEPERS, new PeerMessage.CheckIn(load), true);
         }
     }
 
@@ -205,9 +217,23 @@ public final class MapSync implements MapLeader.Outlet {
                 askPeers(unansweredCheckIns - 1);
             }
             unansweredCheckIns++;
-            checkIn();
+            measureAndCheckIn();
             save();
         }
+    }
+
+    /** A loop that is held up must not make the whole node look dead, so the next check-in goes with the old report. */
+    private void measureAndCheckIn() {
+        if (isMeasuring) {
+            checkIn();
+            return;
+        }
+        isMeasuring = true;
+        listener.measureLoad(report -> {
+            isMeasuring = false;
+            load = report;
+            checkIn();
+        });
     }
 
     /**

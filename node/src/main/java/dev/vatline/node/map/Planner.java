@@ -1,7 +1,14 @@
 package dev.vatline.node.map;
 
 import dev.vatline.base.Names;
+import dev.vatline.node.balance.Balancer;
+import dev.vatline.node.balance.Decision;
+import dev.vatline.node.balance.LoadTable;
+import dev.vatline.node.balance.Measurements;
+import dev.vatline.node.balance.Rests;
+import dev.vatline.node.balance.Shift;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.load.Move;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -15,13 +22,15 @@ import java.util.Optional;
 
 /**
  * Takes a charter one step toward what it should be: no replica on a dead or draining node, kernels for new nodes, and an
- * even spread. A replica only ever moves within its region, so what a placement survives never changes.
+ * even spread of load and then of replicas. A replica only ever moves within its region, so what a placement survives never changes.
  *
  * <p>A wrong guess about who is dead costs copying and nothing else: each group changes its own members through its log.
  */
 final class Planner {
     /** How many replicas one node copies at a time. */
     private static final int MAX_ARRIVING = 4;
+
+    private static final String TOO_MANY_LEADS = "its node led more than its share of kernels";
 
     private final CharterDraft draft;
     private final CheckIns roll;
@@ -30,7 +39,10 @@ final class Planner {
     private final int[] ledBy;
     private final int[] arrivingAt;
 
-    private Planner(CharterDraft draft, CheckIns roll) {
+    private final LoadTable loads;
+    private final List<Decision> decisions = new ArrayList<>();
+
+    private Planner(CharterDraft draft, CheckIns roll, Measurements measurements, Rests rests) {
         this.draft = draft;
         this.roll = roll;
         replicasOn = new int[draft.nodes.size()];
@@ -44,11 +56,17 @@ final class Planner {
             }
         }
         draft.seats.forEach(seat -> count(seat, 1));
+        loads = new LoadTable(usableByRegion, draft.seats, measurements, rests.resting(roll.nowMillis()));
     }
 
-    static void step(CharterDraft draft, CheckIns roll) {
-        Planner planner = new Planner(draft, roll);
+    /** Returns what it moved. */
+    static List<Decision> step(CharterDraft draft, CheckIns roll, Measurements measurements, Rests rests) {
+        Planner planner = new Planner(draft, roll, measurements, rests);
         planner.evacuate();
+        for (Decision decision : Balancer.decide(planner.loads, draft.seats, roll.isCalm())) {
+            planner.enter(decision);
+            rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
+        }
         planner.swapLeaders();
         for (String region : planner.usableByRegion.keySet()) {
             planner.addKernels(region);
@@ -56,6 +74,7 @@ final class Planner {
             planner.moveLeader(region);
         }
         planner.removeDrained();
+        return planner.decisions;
     }
 
     /** Whether enough of a group is up for it to change its members. */
@@ -76,7 +95,11 @@ final class Planner {
                 int from = unfit.get();
                 emptiest(draft.nodes.get(from).region(), seat.holders())
                         .filter(to -> arrivingAt[to] < MAX_ARRIVING)
-                        .ifPresent(to -> move(seat, from, to));
+                        .ifPresent(to -> make(
+                                new Shift(seat, from, to),
+                                draft.nodes.get(from).standing() == Standing.ACTIVE
+                                        ? "its node is dead"
+                                        : "its node is being removed"));
             }
         }
     }
@@ -89,7 +112,7 @@ final class Planner {
                 .count();
         for (long i = existing; i < wanted && draft.kernels().size() < Names.MAX_KERNELS; i++) {
             List<Integer> replicas = new ArrayList<>();
-            replicas.add(Collections.min(usable, Comparator.comparingInt(node -> ledBy[node])));
+            replicas.add(Collections.min(usable, fewest(ledBy)));
             for (String other : followerRegions(region)) {
                 emptiest(other, replicas).ifPresent(replicas::add);
             }
@@ -113,7 +136,7 @@ final class Planner {
         };
     }
 
-    /** Moves one replica from the fullest node to the emptiest, if that brings them closer. */
+    /** Moves one replica from the fullest node to the emptiest, if that brings them closer and their leads no further apart. */
     private void evenReplicas(String region) {
         int from = Collections.max(usable(region), Comparator.comparingInt(node -> replicasOn[node]));
         int to = emptiest(region, List.of()).orElseThrow();
@@ -123,37 +146,38 @@ final class Planner {
         boolean giveLead = ledBy[from] > ledBy[to];
         draft.kernels().stream()
                 .filter(seat ->
-                        seat.replicas().contains(from) && !seat.replicas().contains(to) && isSteady(seat))
-                .max(Comparator.comparing(seat -> (seat.replicas().getFirst() == from) == giveLead))
-                .ifPresent(seat -> move(seat, from, to));
+                        seat.replicas().contains(from) && !seat.replicas().contains(to))
+                .map(seat -> new Shift(seat, from, to))
+                .filter(shift -> mayEven(shift) && (giveLead || shift.kind() == Move.Kind.REPLICA))
+                .max(Comparator.comparing(shift -> shift.kind() == Move.Kind.LEADER))
+                .ifPresent(shift -> make(shift, "its node had more than its share of replicas"));
     }
 
     /** Copies a kernel to the idlest node, when no swap of a leader with its own follower can help. */
     private void moveLeader(String region) {
         int from = Collections.max(usable(region), Comparator.comparingInt(node -> ledBy[node]));
-        int to = Collections.min(usable(region), Comparator.comparingInt(node -> ledBy[node]));
+        int to = Collections.min(usable(region), fewest(ledBy));
         if (ledBy[from] - ledBy[to] >= 2 && usable(region).stream().allMatch(node -> arrivingAt[node] == 0)) {
             draft.kernels().stream()
                     .filter(seat -> seat.replicas().getFirst() == from
-                            && !seat.replicas().contains(to)
-                            && isSteady(seat))
+                            && !seat.replicas().contains(to))
+                    .map(seat -> new Shift(seat, from, to))
+                    .filter(this::mayEven)
                     .findFirst()
-                    .ifPresent(seat -> move(seat, from, to));
+                    .ifPresent(shift -> make(shift, TOO_MANY_LEADS));
         }
     }
 
     private void swapLeaders() {
         for (Seat seat : List.copyOf(draft.kernels())) {
             int leader = seat.replicas().getFirst();
-            int idlest = seat.replicas().stream()
-                    .filter(node -> draft.nodes.get(node).region().equals(seat.region()))
-                    .min(Comparator.comparingInt(node -> ledBy[node]))
-                    .orElse(leader);
-            if (ledBy[leader] - ledBy[idlest] >= 2 && isSteady(seat)) {
-                List<Integer> replicas = new ArrayList<>(seat.replicas());
-                Collections.swap(replicas, 0, replicas.indexOf(idlest));
-                replace(seat, new Seat(seat.kernel(), seat.region(), replicas, List.of()));
-            }
+            seat.replicas().stream()
+                    .filter(node ->
+                            draft.nodes.get(node).region().equals(seat.region()) && ledBy[leader] - ledBy[node] >= 2)
+                    .map(node -> new Shift(seat, leader, node))
+                    .filter(this::mayEven)
+                    .min(Comparator.comparingInt(shift -> ledBy[shift.to()]))
+                    .ifPresent(shift -> make(shift, TOO_MANY_LEADS));
         }
     }
 
@@ -166,6 +190,10 @@ final class Planner {
         }
     }
 
+    private boolean mayEven(Shift shift) {
+        return isSteady(shift.seat()) && loads.allows(shift);
+    }
+
     private boolean isSteady(Seat seat) {
         return seat.leaving().isEmpty()
                 && seat.replicas().stream()
@@ -174,27 +202,31 @@ final class Planner {
     }
 
     private Optional<Integer> emptiest(String region, List<Integer> except) {
-        return usable(region).stream()
-                .filter(node -> !except.contains(node))
-                .min(Comparator.comparingInt(node -> replicasOn[node]));
+        return usable(region).stream().filter(node -> !except.contains(node)).min(fewest(replicasOn));
+    }
+
+    /** A node that has been slow comes last, and of equal ones the least busy comes first. */
+    private Comparator<Integer> fewest(int[] counts) {
+        return Comparator.comparing(loads::isAvoided)
+                .thenComparingInt(node -> counts[node])
+                .thenComparingDouble(loads::load);
     }
 
     private List<Integer> usable(String region) {
         return usableByRegion.getOrDefault(region, List.of());
     }
 
-    private void move(Seat seat, int from, int to) {
-        List<Integer> replicas = new ArrayList<>(seat.replicas());
-        replicas.set(replicas.indexOf(from), to);
-        List<Integer> leaving = new ArrayList<>(seat.leaving());
-        leaving.add(from);
-        replace(seat, new Seat(seat.kernel(), seat.region(), replicas, leaving));
+    private void make(Shift shift, String reason) {
+        loads.enter(shift);
+        enter(new Decision(shift, reason));
     }
 
-    private void replace(Seat old, Seat next) {
-        count(old, -1);
+    private void enter(Decision decision) {
+        Seat next = decision.shift().result();
+        count(decision.shift().seat(), -1);
         count(next, 1);
         draft.put(next);
+        decisions.add(decision);
     }
 
     /** The keepers' log is tiny, so it is no part of any node's load. */

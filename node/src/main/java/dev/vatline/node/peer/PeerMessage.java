@@ -2,6 +2,7 @@ package dev.vatline.node.peer;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.node.load.LoadReport;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.List;
@@ -101,8 +102,8 @@ public sealed interface PeerMessage {
      */
     record Relayed(int from, int to, boolean isInward, Lane lane, byte[] message) implements PeerMessage {}
 
-    /** Tells the leading keeper that the sender is alive. */
-    record CheckIn() implements OfMap {}
+    /** Tells the leading keeper that the sender is alive, and how busy. */
+    record CheckIn(LoadReport load) implements OfMap {}
 
     /** The leading keeper's answer to {@link CheckIn}, and so proof that no newer charter is known. */
     record Counted(long charterVersion, long term) implements OfMap {}
@@ -166,7 +167,7 @@ public sealed interface PeerMessage {
                 out.tag(Tags.RELAYED).number(relayed.from).number(relayed.to).flag(relayed.isInward);
                 out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
             }
-            case CheckIn _ -> out.tag(7);
+            case CheckIn(LoadReport load) -> load.write(out.tag(7));
             case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
             case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
             case Settled(Seat seat, long charterVersion) -> {
@@ -223,7 +224,7 @@ public sealed interface PeerMessage {
             case 14 -> new Resigned(in.count(), in.number());
             case Tags.EXCUSE -> new Excuse(in.count(), in.flag());
             case 6 -> new Lossy();
-            case 7 -> new CheckIn();
+            case 7 -> new CheckIn(LoadReport.read(in));
             case 8 -> new Fetch(in.number());
             case 9 -> new CharterCopy(in.bytes());
             case 10 -> new Settled(Seat.read(in), in.number());

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import static dev.vatline.node.map.ModelCluster.DEAD_AFTER_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,8 +16,6 @@ import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.runtime.Grant;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
@@ -24,65 +23,60 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
-/** The charter's rules, with nodes that check in every second and moves that take a second. */
+/** The charter's rules, where there is no load. */
 class PlannerTest {
-    private static final int DEAD_AFTER_SECONDS = 20;
-
-    private final Set<String> down = new HashSet<>();
-    private Charter charter;
-    private CheckIns roll;
-    private long nowMillis;
+    private ModelCluster cluster;
 
     @Test
     void leavesAFoundingAlone() {
         found(new Layout(3, Placement.REGION, 2), 5);
-        run(60);
+        cluster.run(60);
 
-        assertThat(charter.version()).isEqualTo(1);
-        assertThat(Charter.decode(charter.encode())).isEqualTo(charter);
+        assertThat(cluster.charter.version()).isEqualTo(1);
+        assertThat(Charter.decode(cluster.charter.encode())).isEqualTo(cluster.charter);
     }
 
     @Test
     void rebuildsADeadNodesReplicasAndGivesThemBackWhenItReturns() {
         found(new Layout(3, Placement.REGION, 2), 5);
-        down.add("eu-0");
-        run(DEAD_AFTER_SECONDS - 1);
-        assertThat(charter.version()).isEqualTo(1);
+        cluster.down.add("eu-0");
+        cluster.run(DEAD_AFTER_SECONDS - 1);
+        assertThat(cluster.charter.version()).isEqualTo(1);
 
-        run(20);
-        assertThat(charter.seats()).noneMatch(seat -> seat.holders().contains(0));
+        cluster.run(20);
+        assertThat(cluster.charter.seats()).noneMatch(seat -> seat.holders().contains(0));
 
-        down.clear();
-        run(30);
+        cluster.down.clear();
+        cluster.run(30);
         assertEven();
     }
 
     @Test
     void movesNothingWhenARegionIsCutOffAndReturnsNodeByNode() {
         found(new Layout(3, Placement.REGION, 1), 7);
-        charter.map().nodes().stream()
+        cluster.charter.map().nodes().stream()
                 .filter(node -> node.region().equals("us"))
-                .forEach(node -> down.add(node.name()));
-        run(10 * DEAD_AFTER_SECONDS);
-        for (String name : List.copyOf(down)) {
-            down.remove(name);
-            run(1);
+                .forEach(node -> cluster.down.add(node.name()));
+        cluster.run(10 * DEAD_AFTER_SECONDS);
+        for (String name : List.copyOf(cluster.down)) {
+            cluster.down.remove(name);
+            cluster.run(1);
         }
 
-        assertThat(charter.version()).isEqualTo(1);
+        assertThat(cluster.charter.version()).isEqualTo(1);
     }
 
     @Test
     void givesANewRegionKernelsOnceItHasEnoughNodes() throws Exception {
         found(new Layout(3, Placement.REGION, 1), 3);
         for (int i = 0; i < 3; i++) {
-            assertThat(charter.map().regions()).doesNotContain("mars");
-            amend(new Amendment.Add("mars-" + i, "mars", new Address("mars", i + 1)));
-            run(5);
+            assertThat(cluster.charter.map().regions()).doesNotContain("mars");
+            cluster.amend(new Amendment.Add("mars-" + i, "mars", new Address("mars", i + 1)));
+            cluster.run(5);
         }
 
-        assertThat(charter.map().kernels()).hasSize(12);
-        assertThat(charter.map().directoryKernels()).isEqualTo(9);
+        assertThat(cluster.charter.map().kernels()).hasSize(12);
+        assertThat(cluster.charter.map().directoryKernels()).isEqualTo(9);
         assertEven();
     }
 
@@ -101,18 +95,18 @@ class PlannerTest {
                 new Amendment.Issue(new Token(Founding.ADMIN, Tokens.digest("other"), Grant.everything("x"))),
                 "already a token named admin");
 
-        down.addAll(List.of("eu-0", "eu-1"));
-        run(10);
+        cluster.down.addAll(List.of("eu-0", "eu-1"));
+        cluster.run(10);
         assertRefused(new Amendment.Replace("eu-0", "eu-9", fresh), "most replicas of kernel 0 are down");
     }
 
     @Test
     void neverGivesUpTheOnlyCopy() {
         found(new Layout(1, Placement.REGION, 1), 4);
-        down.add("us-1");
-        run(5 * DEAD_AFTER_SECONDS);
+        cluster.down.add("us-1");
+        cluster.run(5 * DEAD_AFTER_SECONDS);
 
-        assertThat(charter.version()).isEqualTo(1);
+        assertThat(cluster.charter.version()).isEqualTo(1);
         assertRefused(new Amendment.Drain("us-1"), "nothing safe to copy");
     }
 
@@ -124,29 +118,33 @@ class PlannerTest {
             found(new Layout(random.nextInt(4) == 0 ? 1 : 3, placement, 1 + random.nextInt(3)), 3 + random.nextInt(4));
             for (int change = 0; change < 10; change++) {
                 changeAtRandom(random, "new-" + change);
-                run(random.nextInt(2 * DEAD_AFTER_SECONDS));
+                cluster.run(random.nextInt(2 * DEAD_AFTER_SECONDS));
             }
-            down.clear();
-            run(100);
-            long version = charter.version();
-            run(10);
+            cluster.down.clear();
+            cluster.run(100);
+            long version = cluster.charter.version();
+            cluster.run(10);
 
-            assertThat(charter.version()).as("seed %d comes to rest", seed).isEqualTo(version);
-            assertThat(charter.map().nodes()).noneMatch(node -> node.standing() == Standing.DRAINING);
-            charter.map().kernels().forEach(this::assertPlaced);
+            assertThat(cluster.charter.version())
+                    .as("seed %d comes to rest", seed)
+                    .isEqualTo(version);
+            assertThat(cluster.charter.map().nodes()).noneMatch(node -> node.standing() == Standing.DRAINING);
+            cluster.charter.map().kernels().forEach(this::assertPlaced);
             assertEven();
         }
     }
 
     private void changeAtRandom(Random random, String newName) {
-        Member node = charter.map().node(random.nextInt(charter.map().nodes().size()));
+        Member node = cluster.charter
+                .map()
+                .node(random.nextInt(cluster.charter.map().nodes().size()));
         try {
             switch (random.nextInt(5)) {
-                case 0 -> amend(new Amendment.Add(newName, node.region(), new Address(newName, 1)));
-                case 1 -> amend(new Amendment.Drain(node.name()));
-                case 2 -> amend(new Amendment.Replace(node.name(), newName, new Address(newName, 1)));
-                case 3 -> down.add(node.name());
-                default -> down.clear();
+                case 0 -> cluster.amend(new Amendment.Add(newName, node.region(), new Address(newName, 1)));
+                case 1 -> cluster.amend(new Amendment.Drain(node.name()));
+                case 2 -> cluster.amend(new Amendment.Replace(node.name(), newName, new Address(newName, 1)));
+                case 3 -> cluster.down.add(node.name());
+                default -> cluster.down.clear();
             }
         } catch (Amender.Objection objection) {
             assertThat(objection).message().isNotBlank();
@@ -155,25 +153,26 @@ class PlannerTest {
 
     private void assertPlaced(Seat seat) {
         List<String> regions = seat.replicas().stream()
-                .map(node -> charter.map().node(node).region())
+                .map(node -> cluster.charter.map().node(node).region())
                 .toList();
         assertThat(seat.leaving()).isEmpty();
         assertThat(seat.replicas())
                 .doesNotHaveDuplicates()
-                .hasSize(charter.layout().replicas());
+                .hasSize(cluster.charter.layout().replicas());
         assertThat(regions.getFirst()).isEqualTo(seat.region());
-        assertThat(Set.copyOf(regions)).hasSize(charter.layout().placement() == Placement.REGION ? 1 : regions.size());
+        assertThat(Set.copyOf(regions))
+                .hasSize(cluster.charter.layout().placement() == Placement.REGION ? 1 : regions.size());
     }
 
     private void assertEven() {
-        for (String region : charter.map().regions()) {
+        for (String region : cluster.charter.map().regions()) {
             assertThat(spread(region, false)).as("replicas in %s", region).isLessThanOrEqualTo(1);
             assertThat(spread(region, true)).as("leaders in %s", region).isLessThanOrEqualTo(1);
         }
     }
 
     private int spread(String region, boolean ofLeaders) {
-        IntSummaryStatistics counts = charter.map().nodes().stream()
+        IntSummaryStatistics counts = cluster.charter.map().nodes().stream()
                 .filter(node -> node.region().equals(region) && node.standing() == Standing.ACTIVE)
                 .mapToInt(node -> count(seat -> ofLeaders
                         ? seat.replicas().getFirst() == node.id()
@@ -183,44 +182,14 @@ class PlannerTest {
     }
 
     private int count(Predicate<Seat> test) {
-        return (int) charter.map().kernels().stream().filter(test).count();
+        return (int) cluster.charter.map().kernels().stream().filter(test).count();
     }
 
     private void assertRefused(Amendment amendment, String reason) {
-        assertThatThrownBy(() -> amend(amendment)).hasMessageContaining(reason);
-    }
-
-    private void amend(Amendment amendment) throws Amender.Objection {
-        charter = Amender.amend(charter, amendment, roll);
+        assertThatThrownBy(() -> cluster.amend(amendment)).hasMessageContaining(reason);
     }
 
     private void found(Layout layout, int nodesPerRegion) {
-        List<Founding.Founder> founders = new ArrayList<>();
-        for (String region : List.of("eu", "us", "asia")) {
-            for (int i = 0; i < nodesPerRegion; i++) {
-                founders.add(new Founding.Founder(region + "-" + i, region, new Address(region, i + 1)));
-            }
-        }
-        charter = Founding.charter("test", layout, Tokens.digest("secret"), founders);
-        roll = new CheckIns(nowMillis, 1000, DEAD_AFTER_SECONDS * 1000L);
-        run(1);
-    }
-
-    private void run(int seconds) {
-        for (int i = 0; i < seconds; i++) {
-            nowMillis += 1000;
-            charter.map().nodes().stream()
-                    .filter(node -> node.standing() != Standing.REMOVED && !down.contains(node.name()))
-                    .forEach(node -> roll.heard(node.id(), nowMillis));
-            roll.advance(charter.map(), nowMillis);
-            CharterDraft draft = new CharterDraft(charter);
-            for (Seat seat : charter.seats()) {
-                if (seat.replicas().stream().allMatch(roll::isPresent)) {
-                    draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));
-                }
-            }
-            Planner.step(draft, roll);
-            charter = draft.finish();
-        }
+        cluster = new ModelCluster(layout, nodesPerRegion, 1);
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.machine;
 
+import dev.vatline.node.load.Cpu;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One machine's cores. Each thread does one thing at a time, and all slow down when more are busy than there are cores.
  * The operating system's network stack is one of them, and has a queue of limited length.
  */
-public final class Processor {
+public final class Processor implements Cpu {
     /** A segment that would wait longer than this for the network stack is dropped. */
     private static final long STACK_QUEUE_NANOS = 100_000_000;
 
@@ -68,7 +69,18 @@ public final class Processor {
         share = value;
     }
 
+    @Override
+    public double cores() {
+        return costs.cores();
+    }
+
+    @Override
+    public void doStandardWork() {
+        compute(costs.turnNanos());
+    }
+
     /** All the work that it has been given. */
+    @Override
     public long spentNanos() {
         return spentNanos;
     }

@@ -12,11 +12,13 @@ import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.diagnosis.Cycles;
+import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Promises;
 import dev.vatline.node.diagnosis.VatContents;
 import dev.vatline.node.diagnosis.VatSizes;
 import dev.vatline.node.diagnosis.Words;
 import dev.vatline.values.References;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -78,20 +80,56 @@ class ListsTest {
         office.bob.hoard(2000);
         office.ann.poke(office.slowDesk(office.client, new CompletableFuture<>()));
         office.pause();
-        VatSizes sizes = VatSizes.list(office.probe(), "", VatSizes.Order.SIZE, 10, true);
+        VatSizes sizes = VatSizes.list(office.probe(), "", VatSizes.Order.SIZE, 10, VatSizes.Counting.COUNTERS);
         VatSizes.Row bob = sizes.vats().getFirst();
         assertThat(sizes.count()).isEqualTo(4);
         assertThat(List.of(bob.name(), bob.objects(), bob.tableRows(), bob.references()))
                 .containsExactly("bob", 1L, 2000L, 4000L);
-        assertThat(VatSizes.list(office.probe(), "", VatSizes.Order.BACKLOG, 1, false)
+        assertThat(VatSizes.list(office.probe(), "", VatSizes.Order.BACKLOG, 1, VatSizes.Counting.NONE)
                         .vats())
                 .singleElement()
                 .satisfies(
                         row -> assertThat(List.of(row.name(), row.heldBack())).containsExactly("teller", 1L));
-        assertThat(VatSizes.list(office.probe(), "ca", VatSizes.Order.NAME, 10, false)
+        assertThat(VatSizes.list(office.probe(), "ca", VatSizes.Order.NAME, 10, VatSizes.Counting.NONE)
                         .vats())
                 .extracting(VatSizes.Row::name)
                 .containsExactly("carol");
+    }
+
+    @Test
+    void theCountersAgreeWithAReadOfAllRowsAndTakeAFewRowsToRead() {
+        office.bob.hoard(2000);
+        office.pause();
+        Probe quick = office.probe();
+        Probe thorough = office.probe();
+
+        assertThat(VatSizes.list(quick, "", VatSizes.Order.NAME, 10, VatSizes.Counting.COUNTERS)
+                        .vats())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("savedBytes", "callsPerSecond")
+                .isEqualTo(VatSizes.list(thorough, "", VatSizes.Order.NAME, 10, VatSizes.Counting.EXACT)
+                        .vats());
+        assertThat(quick.rowsRead()).isLessThan(20);
+        assertThat(thorough.rowsRead()).isGreaterThan(6000);
+    }
+
+    @Test
+    void vatsAreRankedByTheirRecentCalls() {
+        for (int second = 0; second < 20; second++) {
+            IntStream.range(0, 30).forEach(_ -> office.carol.ping());
+            IntStream.range(0, 10).forEach(_ -> office.ann.ping());
+            office.world.run(Duration.ofSeconds(1));
+        }
+        List<VatSizes.Row> busiest = VatSizes.list(office.probe(), "", VatSizes.Order.CALLS, 2, VatSizes.Counting.NONE)
+                .vats();
+        office.world.run(Duration.ofSeconds(15));
+
+        assertThat(busiest).extracting(VatSizes.Row::name).containsExactly("carol", "ann");
+        assertThat(busiest.getFirst().callsPerSecond()).isBetween(25.0, 35.0);
+        assertThat(VatSizes.list(office.probe(), "", VatSizes.Order.CALLS, 1, VatSizes.Counting.NONE)
+                        .vats()
+                        .getFirst()
+                        .callsPerSecond())
+                .isZero();
     }
 
     @Test

@@ -39,7 +39,7 @@ class ManyKernelsTest {
         assertThat(timed("promises", probe -> Promises.list(probe, Query.Sieve.OLDEST, 20))
                         .promises())
                 .hasSize(4);
-        assertThat(timed("vats", probe -> VatSizes.list(probe, "", VatSizes.Order.SIZE, 20, true))
+        assertThat(timed("vats", probe -> VatSizes.list(probe, "", VatSizes.Order.SIZE, 20, VatSizes.Counting.COUNTERS))
                         .count())
                 .isEqualTo(3);
         assertThat(timed("cycles", probe -> Cycles.find(probe, 1)).cycles()).isEmpty();

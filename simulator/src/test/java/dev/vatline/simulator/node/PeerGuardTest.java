@@ -2,6 +2,7 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.Hello;
@@ -40,7 +41,7 @@ class PeerGuardTest {
                 "versions differ");
         assertRefused("stranger", hello("east-0"), "not in the cluster's map");
         assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
-        assertRefused("west-0", new PeerMessage.CheckIn(), "not a hello");
+        assertRefused("west-0", new PeerMessage.CheckIn(LoadReport.NONE), "not a hello");
     }
 
     @Test

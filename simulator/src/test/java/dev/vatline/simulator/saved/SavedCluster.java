@@ -180,7 +180,8 @@ final class SavedCluster implements AutoCloseable {
                         folder.storage(),
                         LogTuning.TINY,
                         random.nextLong(),
-                        () -> Usage.NONE),
+                        () -> Usage.NONE,
+                        host.processor()),
                 topology -> {
                     var runtime = new VatRuntime(topology, Desk.class.getClassLoader(), load -> {
                         if (loadsPrograms) {

@@ -1,0 +1,89 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.VatLoad;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Counts each vat's calls and time, over the present period and the one before. A vat that did nothing in either takes no
+ * memory. Nothing here is stored, and nothing that the kernel does depends on it.
+ */
+public final class VatMeters {
+    private static final long PERIOD_MILLIS = 5_000;
+
+    /** Vats past this many in one period are not measured in it. A busy vat is among the first. */
+    private static final int MOST_VATS = 50_000;
+
+    private static final Meter IDLE = new Meter();
+
+    private static final class Meter {
+        long calls;
+        long nanos;
+    }
+
+    private final Vats vats;
+    private Map<Long, Meter> present = new HashMap<>();
+    private Map<Long, Meter> earlier = Map.of();
+    private boolean hasStarted;
+    private long earlierSinceMillis;
+    private long presentSinceMillis;
+    private long nowMillis;
+    private long unchargedCalls;
+
+    VatMeters(Vats vats) {
+        this.vats = vats;
+    }
+
+    public void setTime(long steadyMillis) {
+        nowMillis = steadyMillis;
+        if (!hasStarted || nowMillis - presentSinceMillis >= PERIOD_MILLIS) {
+            boolean isRecent = hasStarted && nowMillis - presentSinceMillis < 2 * PERIOD_MILLIS;
+            earlier = isRecent ? present : Map.of();
+            earlierSinceMillis = isRecent ? presentSinceMillis : nowMillis - (hasStarted ? PERIOD_MILLIS : 0);
+            present = new HashMap<>();
+            presentSinceMillis = nowMillis;
+            hasStarted = true;
+        }
+    }
+
+    /** Charges a vat for the slice that it has just had, and for the calls in it. */
+    public void charge(long vat, long nanos) {
+        Meter meter = present.size() < MOST_VATS ? present.computeIfAbsent(vat, _ -> new Meter()) : present.get(vat);
+        if (meter != null) {
+            meter.calls += unchargedCalls;
+            meter.nanos += nanos;
+        }
+        unchargedCalls = 0;
+    }
+
+    /** The vats and sessions that took the most time, and of equal ones those with the most calls. */
+    public List<VatLoad> busiest(int limit) {
+        return Stream.concat(present.keySet().stream(), earlier.keySet().stream())
+                .distinct()
+                .filter(vat -> vat != Names.systemVat(Names.maker(vat)))
+                .map(vat -> of(vat, ""))
+                .sorted(Comparator.comparingLong(VatLoad::nanos)
+                        .thenComparingLong(VatLoad::calls)
+                        .thenComparingLong(VatLoad::vat)
+                        .reversed())
+                .filter(load -> vats.isOpen(load.vat()))
+                .limit(limit)
+                .map(load -> of(load.vat(), vats.nameOf(load.vat())))
+                .toList();
+    }
+
+    void called() {
+        unchargedCalls++;
+    }
+
+    VatLoad of(long vat, String name) {
+        Meter first = earlier.getOrDefault(vat, IDLE);
+        Meter second = present.getOrDefault(vat, IDLE);
+        return new VatLoad(
+                vat, name, first.calls + second.calls, first.nanos + second.nanos, nowMillis - earlierSinceMillis);
+    }
+}

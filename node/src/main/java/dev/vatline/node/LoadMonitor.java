@@ -1,0 +1,63 @@
+package dev.vatline.node;
+
+import dev.vatline.node.load.LoadHistory;
+import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.load.Speed;
+import dev.vatline.node.load.SpeedProbe;
+import dev.vatline.platform.Loop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Gathers a node's measurements from its loops. */
+final class LoadMonitor {
+    private final Loop control;
+    private final Shards shards;
+    private final boolean isOn;
+    private final SpeedProbe probe;
+    private final LoadHistory history;
+
+    /** @param isOn if not, it reports no load, and so nothing is moved off this node because of load */
+    LoadMonitor(Machine machine, Shards shards, boolean isOn) {
+        this.shards = shards;
+        this.isOn = isOn;
+        control = machine.control();
+        probe = new SpeedProbe(control, machine.cpu());
+        history = new LoadHistory(shards.all().size());
+    }
+
+    void start() {
+        if (isOn) {
+            probe.start();
+        }
+    }
+
+    void stop() {
+        probe.stop();
+    }
+
+    /** Ends a period, and gives the report to {@code then} on the first loop. */
+    void measure(Consumer<LoadReport> then) {
+        if (!isOn) {
+            then.accept(LoadReport.NONE);
+            return;
+        }
+        control.execute(() -> {
+            Speed speed = probe.take();
+            shards.<Map<Integer, Integer>>ask((shard, done) -> done.accept(work(shard)), parts -> {
+                Map<Integer, Integer> all = new HashMap<>();
+                parts.forEach(all::putAll);
+                then.accept(history.add(speed, all));
+            });
+        });
+    }
+
+    private static Map<Integer, Integer> work(Shard shard) {
+        Map<Integer, Integer> work = new HashMap<>();
+        shard.replicas
+                .drivers()
+                .forEach(driver ->
+                        work.put(driver.id(), (int) (1e6 * driver.kernel().takeBusyShare())));
+        return work;
+    }
+}

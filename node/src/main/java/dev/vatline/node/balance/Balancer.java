@@ -1,0 +1,132 @@
+package dev.vatline.node.balance;
+
+import dev.vatline.node.balance.LoadTable.Slot;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Takes work off loops that are well above their region's mean. A shift must leave every loop that gains by it well below
+ * where the relieved one was, even allowing for how much their measurements vary. So at steady load the shifts come to an end, and where all are overloaded there are none.
+ */
+public final class Balancer {
+    /** A loop that gains must stay below this much of the one that is relieved. */
+    private static final double MARGIN = 0.9;
+
+    /** With the load that it would leave on the loop that gains, and on the one that is relieved, and how far off those may be. */
+    private record Option(Shift shift, double peak, double left, double doubt) {}
+
+    /** Passing the lead copies nothing, so it is tried first. */
+    private static final Comparator<Option> BEST_FIRST = Comparator.<Option, Boolean>comparing(
+                    option -> option.shift.copies())
+            .thenComparingDouble(option -> Math.max(option.peak, option.left))
+            .thenComparingDouble(Option::peak);
+
+    private final LoadTable table;
+    private final boolean isCalm;
+    private final Map<Slot, List<Seat>> movable = new HashMap<>();
+    private final Set<Integer> shifted = new HashSet<>();
+
+    /** Nodes that a copy is on its way to or from. */
+    private final Set<Integer> copying = new HashSet<>();
+
+    private Balancer(LoadTable table, List<Seat> seats, boolean isCalm) {
+        this.table = table;
+        this.isCalm = isCalm;
+        for (Seat seat : seats) {
+            if (!seat.leaving().isEmpty()) {
+                copying.addAll(seat.replicas());
+            } else if (!table.isResting(seat) && seat.replicas().stream().allMatch(table::isUsable)) {
+                seat.replicas()
+                        .forEach(
+                                node -> movable.computeIfAbsent(table.slot(node, seat.kernel()), _ -> new ArrayList<>())
+                                        .add(seat));
+            }
+        }
+    }
+
+    /**
+     * Decides on at most one shift for each loop and each group, and enters them in the table.
+     *
+     * @param isCalm false while the load says little, as after a partition. Only slow nodes are relieved then.
+     */
+    public static List<Decision> decide(LoadTable table, List<Seat> seats, boolean isCalm) {
+        Balancer balancer = new Balancer(table, seats, isCalm);
+        List<Decision> decisions = new ArrayList<>();
+        for (Slot slot : table.overloaded()) {
+            balancer.best(slot).ifPresent(shift -> decisions.add(balancer.make(shift, slot)));
+        }
+        return decisions;
+    }
+
+    private Optional<Shift> best(Slot source) {
+        boolean isSlow = table.slowness(source.node()) > 1;
+        double load = table.load(source);
+        if (!table.isOverloaded(source)) {
+            return Optional.empty();
+        }
+        return movable.getOrDefault(source, List.of()).stream()
+                .filter(seat -> !shifted.contains(seat.kernel()))
+                .filter(seat -> isSlow || (isCalm && table.isSteady(seat.kernel())))
+                .flatMap(seat -> shifts(seat, source.node()))
+                .map(shift -> weigh(shift, source))
+                .filter(option -> load - option.left >= LoadTable.LEAST_WORK)
+                .filter(option -> option.peak + LoadTable.LEAST_WORK + (isSlow ? 0 : option.doubt) <= MARGIN * load)
+                .min(BEST_FIRST)
+                .map(Option::shift);
+    }
+
+    /** A slow follower holds up no commit, so it is replaced only once it has stayed slow. */
+    private Stream<Shift> shifts(Seat seat, int from) {
+        boolean leads = seat.replicas().getFirst() == from && seat.kernel() != Charter.KEEPERS;
+        boolean mayCopy = leads || table.slowness(from) == 1 || table.hasStayedSlow(from);
+        List<Integer> others = table.regionOf(from).stream()
+                .filter(node -> node != from && !table.isAvoided(node))
+                .toList();
+        Stream<Integer> followers =
+                others.stream().filter(node -> leads && seat.replicas().contains(node));
+        Optional<Integer> idlest = others.stream()
+                .filter(node -> mayCopy && !seat.replicas().contains(node) && !copying.contains(node))
+                .min(Comparator.comparingDouble(node -> table.load(table.slot(node, seat.kernel()))));
+        return Stream.concat(
+                        followers,
+                        idlest.filter(_ -> !copying.contains(seat.replicas().getFirst())).stream())
+                .map(to -> new Shift(seat, from, to));
+    }
+
+    private Option weigh(Shift shift, Slot source) {
+        Slot gainer = table.slot(shift.to(), shift.seat().kernel());
+        return new Option(
+                shift,
+                table.loadAfter(gainer, shift),
+                table.loadAfter(source, shift),
+                Math.max(table.doubt(source), table.doubt(gainer)));
+    }
+
+    private Decision make(Shift shift, Slot source) {
+        double slowness = table.slowness(source.node());
+        String reason = slowness > 1
+                ? String.format(Locale.ROOT, "its node ran at %.0f%% of the region's usual speed", 100 / slowness)
+                : String.format(
+                        Locale.ROOT,
+                        "kernels took %.0f%% of a core on its node, against a mean of %.0f%%",
+                        100 * table.load(source),
+                        100 * table.mean(source));
+        Seat next = shift.result();
+        table.enter(shift);
+        shifted.add(next.kernel());
+        if (shift.copies()) {
+            copying.addAll(next.replicas());
+        }
+        return new Decision(shift, reason);
+    }
+}

@@ -1,0 +1,223 @@
+package dev.vatline.node.balance;
+
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.load.LoadReport;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * How busy each loop of each usable node would be under some placement, as a share of its time. A kernel's work goes where
+ * the kernel goes, so the table is right as soon as a move is decided.
+ */
+public final class LoadTable {
+    /** A move of less work than this is not worth making. */
+    static final double LEAST_WORK = 0.01;
+
+    /** What following a kernel costs, beside leading it. */
+    private static final double FOLLOWER_SHARE = 1.0 / 3;
+
+    /** The map's work for each node that checks in. Every keeper is charged, since any may come to lead. */
+    private static final double MAP_WORK_PER_NODE = 0.0001;
+
+    /** A loop is overloaded past this much of its region's mean, and {@link #LEAST_WORK} more. */
+    private static final double OVERLOADED = 1.15;
+
+    /** Evening the counts may fill a loop only this far, so that it never undoes a move for load or causes one. */
+    private static final double FULL = 1.05;
+
+    /** One loop of one node. */
+    record Slot(int node, int loop) {}
+
+    /** Its work, and how far off that may be, are by loop and for a machine of the usual speed. */
+    private record Row(
+            String region,
+            double slowness,
+            boolean hasBeenSlow,
+            boolean hasStayedSlow,
+            double[] work,
+            double[] doubt) {}
+
+    private final Map<String, List<Integer>> usableByRegion;
+    private final Measurements measurements;
+    private final Set<Integer> resting;
+    private final Map<Integer, Row> rows = new LinkedHashMap<>();
+    private final Map<String, Double> means = new HashMap<>();
+
+    /** The groups that are {@code resting} must not move for load or for the counts. */
+    public LoadTable(
+            Map<String, List<Integer>> usableByRegion,
+            List<Seat> seats,
+            Measurements measurements,
+            Set<Integer> resting) {
+        this.usableByRegion = usableByRegion;
+        this.measurements = measurements;
+        this.resting = resting;
+        usableByRegion.forEach((region, nodes) -> {
+            Speeds speeds = new Speeds(nodes.stream().map(measurements::of).toList());
+            for (int node : nodes) {
+                LoadReport report = measurements.of(node);
+                rows.put(
+                        node,
+                        new Row(
+                                region,
+                                speeds.slowness(report),
+                                speeds.hasBeenSlow(report),
+                                speeds.hasStayedSlow(report),
+                                new double[report.loops()],
+                                new double[report.loops()]));
+            }
+        });
+        seats.forEach(seat -> add(seat, 1));
+        usableByRegion.forEach((region, nodes) -> {
+            List<Row> all = nodes.stream().map(this::row).toList();
+            double work =
+                    all.stream().flatMapToDouble(row -> Arrays.stream(row.work)).sum();
+            int loops = all.stream()
+                    .filter(row -> row.slowness == 1)
+                    .mapToInt(row -> row.work.length)
+                    .sum();
+            means.put(region, work / Math.max(1, loops));
+        });
+    }
+
+    public void enter(Shift shift) {
+        add(shift.seat(), -1);
+        add(shift.result(), 1);
+    }
+
+    /** Whether a node should be given nothing that another can take. */
+    public boolean isAvoided(int node) {
+        return row(node).hasBeenSlow;
+    }
+
+    /** That of its busiest loop. */
+    public double load(int node) {
+        return slots(node).stream().mapToDouble(this::load).max().orElseThrow();
+    }
+
+    /** Whether a change that is not for load leaves the load as well spread as it need be. */
+    public boolean allows(Shift shift) {
+        Slot gainer = slot(shift.to(), shift.seat().kernel());
+        double after = loadAfter(gainer, shift);
+        return !isResting(shift.seat())
+                && !isAvoided(shift.to())
+                && (work(shift.seat().kernel()) < LEAST_WORK || after <= FULL * mean(gainer));
+    }
+
+    /** The busiest first. */
+    List<Slot> overloaded() {
+        return rows.keySet().stream()
+                .flatMap(node -> slots(node).stream())
+                .filter(this::isOverloaded)
+                .sorted((one, other) -> Double.compare(load(other), load(one)))
+                .toList();
+    }
+
+    boolean isOverloaded(Slot slot) {
+        return load(slot) > OVERLOADED * mean(slot) + LEAST_WORK;
+    }
+
+    /** A slow node is also charged for the time that it is not there, since each call waits for that however few there are. */
+    double load(Slot slot) {
+        Row row = row(slot.node);
+        return row.slowness * row.work[slot.loop] + 1 - 1 / row.slowness;
+    }
+
+    double loadAfter(Slot slot, Shift shift) {
+        double change = share(shift.result(), slot.node) - share(shift.seat(), slot.node);
+        return load(slot) + slowness(slot.node) * change * work(shift.seat().kernel());
+    }
+
+    /** How far its load has lately varied, either way. */
+    double doubt(Slot slot) {
+        return row(slot.node).doubt[slot.loop];
+    }
+
+    /** Of the loops in its region. */
+    double mean(Slot slot) {
+        return Objects.requireNonNull(means.get(row(slot.node).region));
+    }
+
+    double slowness(int node) {
+        return row(node).slowness;
+    }
+
+    boolean hasStayedSlow(int node) {
+        return row(node).hasStayedSlow;
+    }
+
+    boolean isResting(Seat seat) {
+        return resting.contains(seat.kernel());
+    }
+
+    /** Whether a group has been measured for long enough where it is. */
+    boolean isSteady(int group) {
+        Measurements.Measured measured = measurements.kernels.get(group);
+        return group == Charter.KEEPERS || (measured != null && measured.work().isSteady());
+    }
+
+    boolean isUsable(int node) {
+        return rows.containsKey(node);
+    }
+
+    /** The usable nodes of a node's region, itself among them. */
+    List<Integer> regionOf(int node) {
+        return Objects.requireNonNull(usableByRegion.get(row(node).region));
+    }
+
+    Slot slot(int node, int group) {
+        return new Slot(node, Charter.loopOf(group, row(node).work.length));
+    }
+
+    /** What a group's leader does, on a machine of the usual speed. */
+    double work(int group) {
+        if (group == Charter.KEEPERS) {
+            return MAP_WORK_PER_NODE * measurements.nodes.size();
+        }
+        Measurements.Measured measured = measurements.kernels.get(group);
+        if (measured == null) {
+            return 0;
+        }
+        return measured.work().cores() / (isUsable(measured.node()) ? slowness(measured.node()) : 1);
+    }
+
+    private void add(Seat seat, int sign) {
+        for (int node : seat.replicas()) {
+            if (isUsable(node)) {
+                int loop = slot(node, seat.kernel()).loop;
+                row(node).work[loop] += sign * share(seat, node) * work(seat.kernel());
+                row(node).doubt[loop] += sign * share(seat, node) * doubt(seat.kernel());
+            }
+        }
+    }
+
+    private double doubt(int group) {
+        Measurements.Measured measured = measurements.kernels.get(group);
+        return measured == null ? 0 : measured.work().doubt() / 1e6;
+    }
+
+    /** How much of a group's work falls to a node. */
+    private static double share(Seat seat, int node) {
+        if (!seat.replicas().contains(node)) {
+            return 0;
+        }
+        return seat.replicas().getFirst() == node || seat.kernel() == Charter.KEEPERS ? 1 : FOLLOWER_SHARE;
+    }
+
+    private List<Slot> slots(int node) {
+        return IntStream.range(0, row(node).work.length)
+                .mapToObj(loop -> new Slot(node, loop))
+                .toList();
+    }
+
+    private Row row(int node) {
+        return Objects.requireNonNull(rows.get(node));
+    }
+}

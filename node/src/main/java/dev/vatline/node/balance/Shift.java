@@ -1,0 +1,30 @@
+package dev.vatline.node.balance;
+
+import dev.vatline.node.load.Move;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** One step in a group's placement: its lead passes to a follower, or one replica is copied to another node. */
+public record Shift(Seat seat, int from, int to) {
+    public boolean copies() {
+        return !seat.replicas().contains(to);
+    }
+
+    public Move.Kind kind() {
+        return seat.replicas().getFirst() == from ? Move.Kind.LEADER : Move.Kind.REPLICA;
+    }
+
+    public Seat result() {
+        List<Integer> replicas = new ArrayList<>(seat.replicas());
+        List<Integer> leaving = new ArrayList<>(seat.leaving());
+        if (copies()) {
+            replicas.set(replicas.indexOf(from), to);
+            leaving.add(from);
+        } else {
+            Collections.swap(replicas, replicas.indexOf(from), replicas.indexOf(to));
+        }
+        return new Seat(seat.kernel(), seat.region(), replicas, leaving);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.vatline.node.load;
+
+import java.time.Duration;
+
+/** A machine's processor, as far as a {@link SpeedProbe} needs to know it. */
+public interface Cpu {
+    /** How many cores the process may use. */
+    double cores();
+
+    /** The processor time that the process has had. */
+    long spentNanos();
+
+    /** Does a little work that is the same on every node. */
+    void doStandardWork();
+
+    /** That of the running process. */
+    final class Real implements Cpu {
+        private static final int ROUNDS = 10_000;
+
+        /** Keeps the compiler from removing the work. */
+        private long mixed = 1;
+
+        @Override
+        public double cores() {
+            return Runtime.getRuntime().availableProcessors();
+        }
+
+        @Override
+        public long spentNanos() {
+            return ProcessHandle.current()
+                    .info()
+                    .totalCpuDuration()
+                    .orElse(Duration.ZERO)
+                    .toNanos();
+        }
+
+        /** About 20 microseconds in which each step needs the last, so that the time depends little on the compiler. */
+        @Override
+        public void doStandardWork() {
+            long value = mixed;
+            for (int round = 0; round < ROUNDS; round++) {
+                value = (value ^ value >>> 29) * 0x9E37_79B9_7F4A_7C15L;
+            }
+            mixed = value;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package dev.vatline.node.load;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import java.util.List;
+
+/**
+ * What a node says of its load with each check-in: about fifteen bytes, and nine more for each kernel that it leads. The node
+ * does the smoothing, so a new leader of the map knows as much as the last one after one check-in.
+ *
+ * @param speed the better of the last two periods
+ * @param best the best that {@code speed} has been in the last ten
+ */
+public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<Work> kernels) {
+    /** Of a node that has measured nothing. */
+    public static final LoadReport NONE = new LoadReport(1, Speed.UNKNOWN, Speed.UNKNOWN, Speed.UNKNOWN, List.of());
+
+    private static final int MOST_LOOPS = 1 << 10;
+
+    /**
+     * One kernel's time on its leader's loop.
+     *
+     * @param microsPerSecond the median of the last few periods
+     * @param doubt half of their range
+     * @param isSteady whether this leader has measured enough periods for that to ignore a burst
+     */
+    public record Work(int kernel, int microsPerSecond, int doubt, boolean isSteady) {
+        /** As a share of one core. */
+        public double cores() {
+            return microsPerSecond / 1e6;
+        }
+    }
+
+    public void write(Encoder out) {
+        out.number(loops - 1L);
+        List.of(speed, best, worst).forEach(each -> each.write(out));
+        out.list(
+                kernels,
+                (work, to) -> to.number(work.kernel)
+                        .number(work.microsPerSecond)
+                        .number(work.doubt)
+                        .flag(work.isSteady));
+    }
+
+    public static LoadReport read(Decoder in) {
+        return new LoadReport(
+                in.below(MOST_LOOPS) + 1,
+                Speed.read(in),
+                Speed.read(in),
+                Speed.read(in),
+                in.list(from -> new Work(from.count(), from.count(), from.count(), from.flag())));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.vatline.node.map;
+
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.balance.Decision;
+import dev.vatline.node.balance.Measurements;
+import dev.vatline.node.balance.Rests;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.load.LoadHistory;
+import dev.vatline.node.load.Speed;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
+
+/** The planner, with nodes that check in every second and measure every three, and moves that take a second. */
+final class ModelCluster {
+    static final int DEAD_AFTER_SECONDS = 20;
+
+    final Set<String> down = new HashSet<>();
+    final Map<Integer, Integer> stalledPercent = new HashMap<>();
+    final Map<Integer, Integer> computeFactors = new HashMap<>();
+
+    /** Each kernel's, as a share of a core. */
+    IntToDoubleFunction work = _ -> 0;
+
+    /** Each measurement of work is off by up to this share. */
+    double noise;
+
+    Charter charter;
+
+    private final Random random;
+    private final CheckIns roll = new CheckIns(0, 1000, DEAD_AFTER_SECONDS * 1000L);
+    private final Measurements measurements = new Measurements();
+    private final Rests rests = new Rests();
+    private final Map<Integer, LoadHistory> histories = new HashMap<>();
+    private long seconds;
+
+    ModelCluster(Layout layout, int nodesPerRegion, long seed) {
+        random = new Random(seed);
+        List<Founding.Founder> founders = new ArrayList<>();
+        for (String region : List.of("eu", "us", "asia")) {
+            for (int i = 0; i < nodesPerRegion; i++) {
+                founders.add(new Founding.Founder(region + "-" + i, region, new Address(region, i + 1)));
+            }
+        }
+        charter = Founding.charter("test", layout, Tokens.digest("secret"), founders);
+        run(1);
+    }
+
+    void amend(Amendment amendment) throws Amender.Objection {
+        charter = Amender.amend(charter, amendment, roll);
+    }
+
+    /** Returns what was moved. */
+    List<Decision> run(int length) {
+        List<Decision> decisions = new ArrayList<>();
+        for (int i = 0; i < length; i++) {
+            seconds++;
+            checkIn();
+            CharterDraft draft = new CharterDraft(charter);
+            for (Seat seat : charter.seats()) {
+                if (seat.replicas().stream().allMatch(roll::isPresent)) {
+                    draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));
+                }
+            }
+            decisions.addAll(Planner.step(draft, roll, measurements, rests));
+            charter = draft.finish();
+        }
+        return decisions;
+    }
+
+    List<Seat> kernels() {
+        return charter.map().kernels();
+    }
+
+    List<String> regionsOf(Seat seat) {
+        return seat.replicas().stream()
+                .map(node -> charter.map().node(node).region())
+                .toList();
+    }
+
+    /** With a follower at a third of its leader's work. */
+    double busiestLoop() {
+        Map<List<Integer>, Double> loops = new HashMap<>();
+        for (Seat seat : kernels()) {
+            for (int node : seat.replicas()) {
+                loops.merge(
+                        List.of(node, seat.kernel() % charter.layout().kernelsPerNode()),
+                        work.applyAsDouble(seat.kernel())
+                                / (node == seat.replicas().getFirst() ? 1 : 3),
+                        Double::sum);
+            }
+        }
+        return Collections.max(loops.values());
+    }
+
+    private void checkIn() {
+        Map<Integer, Map<Integer, Integer>> led = new HashMap<>();
+        for (Seat seat : kernels()) {
+            int leader = seat.replicas().getFirst();
+            double measured = work.applyAsDouble(seat.kernel())
+                    * computeFactors.getOrDefault(leader, 1)
+                    * (1 + noise * random.nextDouble(-1, 1));
+            led.computeIfAbsent(leader, _ -> new HashMap<>()).put(seat.kernel(), (int) (1e6 * Math.min(1, measured)));
+        }
+        for (Member node : charter.map().nodes()) {
+            if (node.standing() != Standing.REMOVED && !down.contains(node.name())) {
+                roll.heard(node.id(), 1000 * seconds);
+                if ((seconds + node.id()) % 3 == 0) {
+                    report(node.id(), led.getOrDefault(node.id(), Map.of()));
+                }
+            }
+        }
+        roll.advance(charter.map(), 1000 * seconds);
+    }
+
+    private void report(int node, Map<Integer, Integer> led) {
+        var speed = new Speed(stalledPercent.getOrDefault(node, 0), 20_000L * computeFactors.getOrDefault(node, 1));
+        LoadHistory history = histories.computeIfAbsent(
+                node, _ -> new LoadHistory(charter.layout().kernelsPerNode()));
+        measurements.add(node, history.add(speed, led));
+    }
+}

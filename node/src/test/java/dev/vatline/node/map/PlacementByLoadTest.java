@@ -1,0 +1,169 @@
+package dev.vatline.node.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.node.balance.Decision;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.node.load.Move;
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the planner makes of the loads that nodes report. */
+class PlacementByLoadTest {
+    private static final Layout USUAL = new Layout(3, Placement.REGION, 1);
+
+    @Test
+    void evenLoadMovesNothingHoweverNoisyOrHigh() {
+        for (double work : List.of(0.0, 0.05, 0.3, 0.95)) {
+            ModelCluster cluster = new ModelCluster(USUAL, 10, 1);
+            cluster.work = _ -> work;
+            cluster.noise = 0.3;
+
+            assertThat(cluster.run(600)).as("at %s", work).isEmpty();
+        }
+    }
+
+    @Test
+    void aSlowNodeLosesItsLeadAtOnceAndItsReplicasIfItStaysSlow() {
+        ModelCluster cluster = new ModelCluster(USUAL, 6, 1);
+        cluster.work = _ -> 0.1;
+        cluster.run(60);
+        cluster.stalledPercent.put(2, 75);
+
+        assertThat(cluster.run(9)).singleElement().satisfies(decision -> {
+            assertThat(decision.shift().kind()).isEqualTo(Move.Kind.LEADER);
+            assertThat(decision.shift().copies()).isFalse();
+            assertThat(decision.reason()).isEqualTo("its node ran at 25% of the region's usual speed");
+        });
+        cluster.run(120);
+        assertThat(cluster.kernels()).noneMatch(seat -> seat.holders().contains(2));
+        assertThat(cluster.run(600)).isEmpty();
+
+        cluster.stalledPercent.clear();
+        assertThat(cluster.run(25)).as("until it has been sound for a while").isEmpty();
+        cluster.run(200);
+        assertThat(cluster.kernels())
+                .filteredOn(seat -> seat.replicas().getFirst() == 2)
+                .hasSize(1);
+    }
+
+    @Test
+    void aSlowProcessorIsNotTakenForAHotKernel() {
+        ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
+        cluster.work = _ -> 0.1;
+        cluster.run(60);
+        cluster.computeFactors.put(1, 4);
+        cluster.run(9);
+
+        assertThat(cluster.kernels()).noneMatch(seat -> seat.replicas().getFirst() == 1);
+        assertThat(cluster.run(600)).as("although it now leads nothing").isEmpty();
+    }
+
+    @Test
+    void aBriefStallOrBurstMovesNothing() {
+        ModelCluster cluster = new ModelCluster(USUAL, 6, 1);
+        cluster.work = _ -> 0.1;
+        cluster.run(60);
+        cluster.stalledPercent.put(2, 90);
+        cluster.run(3);
+        cluster.stalledPercent.clear();
+        cluster.work = kernel -> kernel < 2 ? 0.9 : 0.1;
+        cluster.run(6);
+        cluster.work = _ -> 0.1;
+        cluster.run(60);
+
+        assertThat(cluster.charter.version()).isOne();
+    }
+
+    @Test
+    void aSlowNodeKeepsItsKernelIfTheOthersAreFull() {
+        ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
+        cluster.work = kernel -> kernel == 0 ? 0.02 : 0.9;
+        cluster.run(60);
+        cluster.stalledPercent.put(0, 50);
+
+        assertThat(cluster.run(120))
+                .noneMatch(decision -> decision.shift().seat().kernel() == 0);
+    }
+
+    @Test
+    void aNodeThatOnlyLooksSlowWhileItLeadsIsMovedOffLessAndLessOften() {
+        ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
+        cluster.work = kernel -> kernel == 0 ? 0.9 : 0;
+        int moves = 0;
+        for (int second = 0; second < 3600; second++) {
+            cluster.stalledPercent.clear();
+            cluster.stalledPercent.put(cluster.kernels().getFirst().replicas().getFirst(), 60);
+            moves += (int) cluster.run(1).stream()
+                    .filter(each -> each.shift().seat().kernel() == 0)
+                    .count();
+        }
+
+        assertThat(moves).isBetween(1, 10);
+    }
+
+    @Test
+    void onSixHundredNodesTheHottestKernelsAndTheMapShareNoNode() {
+        ModelCluster cluster = new ModelCluster(USUAL, 200, 1);
+        cluster.work = kernel -> kernel % 200 < 3 ? 0.8 - 0.15 * (kernel % 200) : 0.05;
+        cluster.noise = 0.1;
+        cluster.run(150);
+
+        assertThat(cluster.charter.seats().stream()
+                        .filter(seat -> seat.equals(cluster.charter.keepers()) || seat.kernel() % 200 < 3)
+                        .flatMap(seat -> seat.holders().stream()))
+                .doesNotHaveDuplicates();
+        assertThat(cluster.run(60)).isEmpty();
+    }
+
+    @Test
+    void afterGrowthAndADrainTheKernelsWithWorkAreSpread() throws Exception {
+        ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
+        cluster.work = kernel -> kernel < 9 ? 0.1 : 0;
+        for (String name : List.of("eu-3", "eu-4")) {
+            cluster.amend(new Amendment.Add(name, "eu", new Address(name, 1)));
+        }
+        cluster.run(30);
+        cluster.amend(new Amendment.Drain("eu-0"));
+        cluster.amend(new Amendment.Drain("eu-1"));
+        cluster.run(120);
+
+        assertThat(cluster.kernels().subList(0, 3))
+                .extracting(seat -> seat.replicas().getFirst())
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void anyLoadComesToRestWithinItsPlacementAndNoWorseThanItBegan() {
+        for (int seed = 0; seed < 60; seed++) {
+            Random random = new Random(seed);
+            Placement placement = random.nextInt(3) == 0 ? Placement.SPREAD : Placement.REGION;
+            Layout layout = new Layout(random.nextInt(4) == 0 ? 1 : 3, placement, 1 + random.nextInt(3));
+            ModelCluster cluster = new ModelCluster(layout, 3 + random.nextInt(5), seed);
+            List<Seat> founding = cluster.kernels();
+            double[] work = IntStream.range(0, founding.size())
+                    .mapToDouble(_ -> random.nextInt(3) == 0 ? 0 : Math.min(1, 0.15 * random.nextExponential()))
+                    .toArray();
+            cluster.work = kernel -> work[kernel];
+            cluster.noise = 0.05;
+            double busiest = cluster.busiestLoop();
+            List<Decision> moves = cluster.run(900);
+
+            assertThat(cluster.run(300).size())
+                    .as("seed %d comes to rest", seed)
+                    .isLessThanOrEqualTo(1);
+            assertThat(moves.size()).as("seed %d", seed).isLessThanOrEqualTo(3 * founding.size());
+            assertThat(cluster.busiestLoop()).as("seed %d", seed).isLessThanOrEqualTo(1.05 * busiest);
+            for (Seat seat : cluster.kernels()) {
+                assertThat(seat.replicas()).doesNotHaveDuplicates();
+                assertThat(cluster.regionsOf(seat)).isEqualTo(cluster.regionsOf(founding.get(seat.kernel())));
+            }
+        }
+    }
+}
