@@ -4,6 +4,7 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
@@ -103,4 +104,10 @@ public interface Kernel {
 
     /** Breaks a promise for all its holders alike. Returns false if the row that was named does not decide it. */
     boolean breakPromise(Breakage order);
+
+    /** Never again hears a kernel or sends to it. What waits for that kernel goes on waiting until it is repaired. */
+    void abandon(int peer);
+
+    /** Makes repairs that a {@link Surveyor} has found. Returns false if others have been made since its survey. */
+    boolean repair(Repair.Batch batch);
 }

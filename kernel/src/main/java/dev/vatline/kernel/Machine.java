@@ -8,6 +8,7 @@ import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Restored;
@@ -285,6 +286,16 @@ final class Machine implements Kernel {
         return isBroken;
     }
 
+    @Override
+    public void abandon(int peer) {
+        protocol.repairing.abandon(peer);
+    }
+
+    @Override
+    public boolean repair(Repair.Batch batch) {
+        return protocol.repairing.apply(batch);
+    }
+
     /** Returns how many steps the task counts as. */
     private int run(Agenda.Task task, int budget, Slice slice) {
         int steps = 1;
@@ -296,6 +307,7 @@ final class Machine implements Kernel {
             }
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
             case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
+            case ABANDONED_LINK -> protocol.lostFrames.discardSome((int) task.subject());
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }
         protocol.router.endStep();

@@ -21,6 +21,7 @@ public final class Recount {
         Tally tally = new Tally();
         List<String> problems = new ArrayList<>();
         new TreeMap<>(kernels).forEach((id, rows) -> {
+            tally.expectRest(rows);
             tally.read(rows);
             VatTally.read(id, rows, tally);
             problems.addAll(VatTally.checkSizes(id, rows, tally));

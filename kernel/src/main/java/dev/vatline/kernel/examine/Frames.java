@@ -49,7 +49,9 @@ public final class Frames {
                         Names.NONE,
                         Names.NONE,
                         LongStream.concat(LongStream.of(resolve.target()), names(resolve.resolution())));
-            case Frame.Credit _ ->
+            case Frame.Renew(long target) ->
+                site.other(Fact.Resting.Kind.COUNT, target, Names.NONE, Names.NONE, LongStream.empty());
+            case Frame.Credit _, Frame.Stranded _ ->
                 site.other(Fact.Resting.Kind.CREDIT, Names.NONE, Names.NONE, Names.NONE, LongStream.empty());
         };
     }

@@ -5,7 +5,16 @@ import dev.vatline.base.Encoder;
 
 /** What one kernel says to another, or to itself. All frames share one order, which the gate keeps. */
 public sealed interface Frame
-        permits Call, Frame.Count, Frame.Watch, Frame.Resolved, Frame.Close, Frame.Splice, Frame.Resolve, Frame.Credit {
+        permits Call,
+                Frame.Count,
+                Frame.Watch,
+                Frame.Resolved,
+                Frame.Close,
+                Frame.Splice,
+                Frame.Resolve,
+                Frame.Credit,
+                Frame.Stranded,
+                Frame.Renew {
     /** Adds to the count at the target's home, or subtracts. With no change, it only shrinks a fence. */
     record Count(long target, long change) implements Frame {}
 
@@ -39,7 +48,9 @@ public sealed interface Frame
         /** To the object, whose seam also gets a splice. */
         SPLICE,
         /** As {@link #SPLICE}, and that splice waits for this frame, so it must hurry. */
-        MARKER
+        MARKER,
+        /** As {@link #SPLICE}, but it follows a lost frame. The splice is stranded unless all its calls have come. */
+        SEVERED
     }
 
     /**
@@ -60,6 +71,12 @@ public sealed interface Frame
     /** Tells a source that a call which was charged to it has been delivered or rejected, and whether to wait. */
     record Credit(Charge charge, boolean isBehind) implements Frame {}
 
+    /** Tells a frame's sender that it followed a lost one, so that its position must stay in fences. */
+    record Stranded(long position) implements Frame {}
+
+    /** Waits for its fence like any other, and passes even if that names a stranded frame. So it gives a clean fence. */
+    record Renew(long target) implements Frame {}
+
     default void write(Encoder out) {
         switch (this) {
             case Call call -> call.writeFields(out.tag(0));
@@ -79,6 +96,8 @@ public sealed interface Frame
             case Splice splice ->
                 out.tag(5).name(splice.target).name(splice.ticket).number(splice.calls);
             case Resolve resolve -> resolve.resolution.write(out.tag(6).name(resolve.target));
+            case Stranded(long position) -> out.tag(16).name(position);
+            case Renew(long target) -> out.tag(17).name(target);
             case Credit(Charge charge, boolean isBehind) -> {
                 charge.write(out.tag(7));
                 out.flag(isBehind);
@@ -97,6 +116,8 @@ public sealed interface Frame
             case 5 -> new Splice(in.name(), in.name(), in.amount());
             case 6 -> new Resolve(in.name(), Resolution.read(in));
             case 7 -> new Credit(Charge.read(in), in.flag());
+            case 16 -> new Stranded(in.name());
+            case 17 -> new Renew(in.name());
             default -> throw Decoder.unknown("frame", tag);
         };
     }

@@ -55,6 +55,14 @@ final class ChunkRows {
         }
     }
 
+    /** Removes what has come of a peer's bundles. */
+    void removeAll(int peer) {
+        byte[] end = Key.toBytes(space, Position.last(peer), 0);
+        store.rows()
+                .keys(key(peer, 0, 0), end, Integer.MAX_VALUE)
+                .forEach(key -> store.rowsToChange().delete(key));
+    }
+
     private byte[] key(int peer, long firstSequence, int index) {
         return Key.toBytes(space, Position.of(peer, firstSequence), index);
     }

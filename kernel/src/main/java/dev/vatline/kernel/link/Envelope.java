@@ -19,6 +19,7 @@ public final class Envelope {
     private final long[] after;
     private final long flow;
     private @Nullable Frame frame;
+    private boolean isStranded;
 
     Envelope(int receiver, long position, long[] after, long flow) {
         this.flow = flow;
@@ -35,8 +36,17 @@ public final class Envelope {
         return position;
     }
 
-    long[] after() {
+    public long[] after() {
         return after;
+    }
+
+    /** Whether it has left the gate though something that it follows will never come. See {@link Abandonments}. */
+    public boolean isStranded() {
+        return isStranded;
+    }
+
+    void strand() {
+        isStranded = true;
     }
 
     /** Whose work it is. Only its sender knows. */

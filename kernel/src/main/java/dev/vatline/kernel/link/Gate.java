@@ -9,6 +9,7 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +63,14 @@ public final class Gate {
     private final Store store;
     private final Agenda agenda;
     private final Seams seams;
+    private final Abandonments abandonments;
     private final Gaps gaps;
     private final Table<Arrivals> arrivals;
     private final Table<Parked> parked;
     private final Table<Long> obstacles;
 
-    public Gate(Store store, Agenda agenda, Seams seams) {
+    public Gate(Store store, Agenda agenda, Seams seams, Abandonments abandonments) {
+        this.abandonments = abandonments;
         this.store = store;
         this.agenda = agenda;
         this.seams = seams;
@@ -133,6 +136,33 @@ public final class Gate {
                 && (link.parked == 0 || parked.peek(position, 0) == null);
     }
 
+    /** Whether a position on a link into this kernel will never pass. */
+    boolean isLostOrStranded(long position) {
+        return isLost(position) || abandonments.isStranded(store.kernel(), position);
+    }
+
+    /** Strands the frames that wait for what an abandoned kernel never delivered, now and from now on. */
+    void giveUpOn(int kernel) {
+        abandonments.put(kernel, true);
+        Key from = new Key(Position.of(kernel, 0), 0);
+        for (Key key : obstacles.keys(from, new Key(Position.last(kernel), 0), Integer.MAX_VALUE)) {
+            if (key.minor() == FOR_POSITION && isLost(key.major())) {
+                agenda.add(Agenda.Kind.POSITION, key.major());
+            }
+        }
+    }
+
+    private boolean isLost(long position) {
+        int sender = Position.sender(position);
+        long sequence = Position.sequence(position);
+        return abandonments.isRepaired(sender) && sequence > 0 && lacks(sender, sequence, sequence);
+    }
+
+    /** As {@link #passed}, but short of any stranded frame whose sender may not know of that yet. */
+    long reportedPassed(int sender) {
+        return Math.min(passed(sender), abandonments.reportable(sender));
+    }
+
     /** Whether none of a kernel's frames from {@code first} to {@code last} has come. */
     boolean lacks(int sender, long first, long last) {
         return first > highest(sender) || gaps.covers(Position.of(sender, first), Position.of(sender, last));
@@ -170,9 +200,12 @@ public final class Gate {
             park(envelope, link, obstacle, FOR_POSITION);
             return false;
         }
-        if (envelope.frame() instanceof Frame.Splice splice && !seams.admits(splice)) {
+        if (envelope.frame() instanceof Frame.Splice splice && !seams.admits(splice, envelope)) {
             park(envelope, link, splice.ticket(), FOR_SEAM);
             return false;
+        }
+        if (!abandonments.isEmpty() && Arrays.stream(envelope.after()).anyMatch(this::isLostOrStranded)) {
+            envelope.strand();
         }
         if (obstacles.peek(envelope.position(), FOR_POSITION) != null) {
             agenda.add(Agenda.Kind.POSITION, envelope.position());
@@ -182,7 +215,7 @@ public final class Gate {
 
     private long firstUnpassed(long[] after) {
         for (long position : after) {
-            if (!hasPassed(position)) {
+            if (!hasPassed(position) && !isLost(position)) {
                 return position;
             }
         }

@@ -123,6 +123,12 @@ final class Link {
         }
     }
 
+    /** Stops counting on a peer that will never answer. */
+    void abandon() {
+        flight.leaveTotal();
+        owedSinceMillis = NEVER;
+    }
+
     void seal(Encoder encoder, long nowMillis) {
         outbox.seal(encoder, flight.cost(), windowBytes, nowMillis);
     }
@@ -237,7 +243,11 @@ final class Link {
 
     private Output.ForKernel packet(List<Chunk> chunks, long nowMillis) {
         var report = new Packet.Report(
-                lastHeard, gate.highest(peer), gate.received(peer), gate.passed(peer), grants.offer(share, nowMillis));
+                lastHeard,
+                gate.highest(peer),
+                gate.received(peer),
+                gate.reportedPassed(peer),
+                grants.offer(share, nowMillis));
         Packet packet = new Packet(++lastSent, wantedBytes(), outbox.acknowledged(), asks, report, chunks);
         boolean isAwaited = asks || !chunks.isEmpty();
         silentSinceMillis = isAwaited ? Math.min(silentSinceMillis, nowMillis) : silentSinceMillis;

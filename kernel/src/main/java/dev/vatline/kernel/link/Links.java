@@ -7,6 +7,7 @@ import dev.vatline.kernel.LostHistoryException;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.flow.Grants;
+import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
@@ -37,6 +38,7 @@ public final class Links {
     private final Store store;
     private final Settings settings;
     private final Gate gate;
+    private final Abandonments abandonments;
     private final Agenda agenda;
     private final Grants grants;
     private final Flight.Total flying = new Flight.Total();
@@ -50,12 +52,20 @@ public final class Links {
     private final NavigableSet<Link> waiting = new TreeSet<>(
             Comparator.<Link>comparingLong(link -> link.scheduledMillis).thenComparingInt(link -> link.peer));
     private final Deque<Envelope> local = new ArrayDeque<>();
+    private final Deque<Envelope> returned = new ArrayDeque<>();
     private final Encoder encoder = new Encoder(1024);
     private long touchedDueMillis = Long.MAX_VALUE;
     private long nowMillis;
 
     /** @param waitingWork how many turns and other tasks could run now */
-    public Links(Store store, Settings settings, Gate gate, Agenda agenda, LongSupplier waitingWork) {
+    public Links(
+            Store store,
+            Settings settings,
+            Gate gate,
+            Abandonments abandonments,
+            Agenda agenda,
+            LongSupplier waitingWork) {
+        this.abandonments = abandonments;
         this.self = store.kernel();
         this.store = store;
         this.settings = settings;
@@ -91,6 +101,10 @@ public final class Links {
             local.add(envelope);
             return envelope;
         }
+        if (abandonments.has(receiver)) {
+            returned.add(new Envelope(receiver, Position.of(self, 1), after, agenda.flow()));
+            return returned.getLast();
+        }
         store.noteChange();
         Link link = link(receiver);
         link.transmitBy(nowMillis, isUrgent);
@@ -111,6 +125,69 @@ public final class Links {
         return local.poll();
     }
 
+    /** The next frame that was posted to an abandoned kernel, and so goes nowhere. */
+    public @Nullable Envelope takeReturned() {
+        return returned.poll();
+    }
+
+    public boolean isAbandoned(int kernel) {
+        return abandonments.has(kernel);
+    }
+
+    /** Ends the link to a kernel for good, in both directions. Returns false if it had ended already. */
+    public boolean abandon(int peer) {
+        if (abandonments.has(peer)) {
+            return false;
+        }
+        Link link = link(peer);
+        link.seal(encoder, nowMillis);
+        link.abandon();
+        marks.put(peer, 0, link.outbox.marks());
+        waiting.remove(link);
+        touched.remove(link);
+        backlogged.remove(link);
+        arrivedChunks.removeAll(peer);
+        abandonments.put(peer, false);
+        abandonments.releaseReport(peer, Long.MAX_VALUE);
+        agenda.add(Agenda.Kind.ABANDONED_LINK, peer);
+        return true;
+    }
+
+    /** Does one step of an agenda's task. Returns frames that an abandoned kernel may or may not have had. */
+    public List<Envelope> discardSome(int peer) {
+        Outbox outbox = link(peer).outbox;
+        if (outbox.acknowledged() == outbox.sent()) {
+            return List.of();
+        }
+        List<Envelope> frames = outbox.discardOldest(self);
+        store.noteBytes(frames.stream().mapToLong(Envelope::roughCost).sum());
+        marks.put(peer, 0, outbox.marks());
+        agenda.add(Agenda.Kind.ABANDONED_LINK, peer);
+        return frames;
+    }
+
+    /** Lets the frames that wait for an abandoned kernel's lost ones leave the gate, stranded. */
+    public void giveUpOn(int peer) {
+        if (abandonments.has(peer)) {
+            gate.giveUpOn(peer);
+        }
+    }
+
+    /** Notes that a frame has left the gate stranded, and tells its sender before it can hear that the frame passed. */
+    public void strand(long position) {
+        int sender = Position.sender(position);
+        abandonments.strand(self, position);
+        if (sender != self && !abandonments.has(sender)) {
+            long notice = post(sender, Fence.NONE, true).fill(new Frame.Stranded(position));
+            abandonments.holdReport(position, Position.sequence(notice));
+        }
+    }
+
+    /** Whether a position, on any link into {@code home}, is known here to be lost or stranded. */
+    public boolean isKnownStranded(int home, long position) {
+        return home == self ? gate.isLostOrStranded(position) : abandonments.isStranded(home, position);
+    }
+
     /** The last sequence number that has been given out on the link to a kernel. */
     public long sent(int receiver) {
         return receiver == self
@@ -120,11 +197,17 @@ public final class Links {
 
     /** This kernel's frames up to this sequence number are known to have passed the receiver's gate. */
     public long passed(int receiver) {
+        if (abandonments.has(receiver)) {
+            return Long.MAX_VALUE;
+        }
         return receiver == self ? gate.passed(self) : link(receiver).outbox.passed();
     }
 
     /** Whether a position, on any link into {@code home}, is known here to have passed. */
     public boolean isKnownPassed(int home, long position) {
+        if (abandonments.isStranded(home, position)) {
+            return false;
+        }
         if (home == self) {
             return gate.hasPassed(position);
         }
@@ -135,6 +218,9 @@ public final class Links {
     public void receive(int peer, byte[] bytes, Consumer<Envelope> arrivals) {
         if (peer == self || peer < 0 || peer >= Names.MAX_KERNELS) {
             throw new MalformedException("kernel " + self + " has no link from kernel " + peer);
+        }
+        if (abandonments.has(peer)) {
+            return;
         }
         Packet packet = Packet.decode(bytes);
         List<List<Envelope>> opened = new ArrayList<>();
@@ -150,6 +236,9 @@ public final class Links {
                     + self + " remembers " + link.outbox.sealed() + " and " + gate.received(peer));
         }
         link.heard(packet, nowMillis);
+        if (abandonments.releaseReport(peer, link.outbox.acknowledged())) {
+            link.oweReport(nowMillis, false);
+        }
         touch(link);
         for (int i = 0; i < opened.size(); i++) {
             take(peer, packet.chunks().get(i), opened.get(i), arrivals);
@@ -225,7 +314,9 @@ public final class Links {
 
     /** The size of the sealed frames that a kernel has not acknowledged. */
     public long backlogBytes(int receiver) {
-        return receiver == self ? 0 : link(receiver).outbox.backlogBytes();
+        return receiver == self || abandonments.has(receiver)
+                ? 0
+                : link(receiver).outbox.backlogBytes();
     }
 
     long received(int sender) {
@@ -290,6 +381,9 @@ public final class Links {
     }
 
     private void touch(Link link) {
+        if (abandonments.has(link.peer)) {
+            return;
+        }
         if (!link.isTouched) {
             link.isTouched = true;
             waiting.remove(link);

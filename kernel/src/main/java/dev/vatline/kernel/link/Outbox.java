@@ -129,6 +129,14 @@ final class Outbox {
         passed = Math.max(passed, Math.min(passedThere, acknowledged));
     }
 
+    /** Removes the oldest bundle as if it had been acknowledged, and returns its frames. */
+    List<Envelope> discardOldest(int sender) {
+        Bundle bundle = bundle(acknowledged + 1);
+        List<Envelope> frames = open(sender, bundle);
+        acknowledge(bundle.lastSequence(), bundle.lastSequence());
+        return frames;
+    }
+
     /** Reads a stored bundle's frames. */
     List<Envelope> open(int sender, Bundle bundle) {
         Chunk last = chunk(bundle, bundle.chunks() - 1);

@@ -14,6 +14,11 @@ public final class Position {
         return (long) sender << 48 | sequence;
     }
 
+    /** No frame of a sender's comes after this. */
+    static long last(int sender) {
+        return of(sender, sequence(-1));
+    }
+
     public static int sender(long position) {
         return (int) (position >>> 48);
     }

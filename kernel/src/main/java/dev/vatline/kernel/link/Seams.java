@@ -16,12 +16,15 @@ import dev.vatline.kernel.store.Table;
 public final class Seams {
     private static final long NO_SPLICE = -1;
 
-    private static final class Seam {
+    static final class Seam {
         long calls;
         long awaitedCalls = NO_SPLICE;
         boolean isClosed;
         boolean expectsSplice;
         boolean hasSpliced;
+
+        /** Whether it was closed with some of the old path's calls lost. */
+        boolean isSevered;
 
         void write(Encoder out) {
             out.number(calls)
@@ -29,6 +32,9 @@ public final class Seams {
                     .flag(isClosed)
                     .flag(expectsSplice)
                     .flag(hasSpliced);
+            if (isSevered) {
+                out.flag(true);
+            }
         }
 
         static Seam read(Decoder in) {
@@ -38,6 +44,7 @@ public final class Seams {
             seam.isClosed = in.flag();
             seam.expectsSplice = in.flag();
             seam.hasSpliced = in.flag();
+            seam.isSevered = in.remaining() > 0 && in.flag();
             return seam;
         }
     }
@@ -61,13 +68,17 @@ public final class Seams {
         Seam seam = seams.editOrAdd(close.ticket(), 0, Seam::new);
         seam.isClosed = true;
         seam.expectsSplice = close.reach() != Frame.Reach.SEAM;
+        seam.isSevered = close.reach() == Frame.Reach.SEVERED;
         update(close.ticket(), seam);
     }
 
     /** Whether a splice passes now. If not, the agenda gets a task when it can. */
-    boolean admits(Frame.Splice splice) {
+    boolean admits(Frame.Splice splice, Envelope envelope) {
         Seam seam = seams.editOrAdd(splice.ticket(), 0, Seam::new);
         boolean isOpen = seam.isClosed || seam.calls >= splice.calls();
+        if (seam.isSevered && seam.calls < splice.calls()) {
+            envelope.strand();
+        }
         seam.hasSpliced = isOpen;
         seam.awaitedCalls = isOpen ? NO_SPLICE : splice.calls();
         update(splice.ticket(), seam);

@@ -8,6 +8,7 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
+import java.util.Arrays;
 
 /** One holder's grip on an object or a promise: part of a c-list entry, or a forwarder's own. */
 public final class Handle {
@@ -67,6 +68,19 @@ public final class Handle {
         }
         latest = position;
         aside = Position.NONE;
+    }
+
+    /** The earliest of a kernel's own positions in the fence, or {@link Position#NONE}. */
+    long firstFrom(int kernel) {
+        return Arrays.stream(fence())
+                .filter(position -> Position.sender(position) == kernel)
+                .min()
+                .orElse(Position.NONE);
+    }
+
+    /** Every position that its next frame follows. */
+    long[] followed() {
+        return Fence.with(fence(), aside);
     }
 
     /** Forgets the positions that are known to have passed. */

@@ -5,11 +5,13 @@ import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.link.Abandonments;
 import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
+import java.util.Arrays;
 
 /**
  * Sends frames through handles, and splits and joins their weights.
@@ -38,9 +40,11 @@ public final class Handles {
 
     private final int self;
     private final Links links;
+    private final Abandonments abandonments;
     private final Exports exports;
 
-    public Handles(Store store, Links links, Exports exports) {
+    public Handles(Store store, Links links, Abandonments abandonments, Exports exports) {
+        this.abandonments = abandonments;
         this.self = store.kernel();
         this.links = links;
         this.exports = exports;
@@ -49,9 +53,14 @@ public final class Handles {
     /** Takes the next position through a handle. */
     Envelope post(Handle handle, Order order) {
         handle.prune(links);
-        Envelope envelope = links.post(handle.home, Fence.with(handle.fence(), handle.aside), order != Order.LAZY);
+        Envelope envelope = links.post(handle.home, handle.followed(), order != Order.LAZY);
         if (order == Order.FENCED) {
+            // In a stream the latest frame is never known to be stranded yet, so an earlier one is kept to hear of.
+            long earlier = abandonments.isAnyStranded() ? handle.firstFrom(self) : Position.NONE;
             handle.fenceAt(envelope.position());
+            if (earlier != Position.NONE) {
+                handle.setFence(Fence.with(handle.fence(), earlier));
+            }
         } else {
             handle.aside = envelope.position();
         }
@@ -60,6 +69,22 @@ public final class Handles {
 
     long emit(Handle handle, Order order, Frame frame) {
         return post(handle, order).fill(frame);
+    }
+
+    /** Whether an object's handle is known to follow a frame that is lost or stranded. */
+    boolean isStranded(Handle handle) {
+        return !abandonments.isEmpty()
+                && Names.kind(handle.name) == Names.Kind.OBJECT
+                && Arrays.stream(handle.followed()).anyMatch(position -> links.isKnownStranded(handle.home, position));
+    }
+
+    /** Has an object's handle follow all that it did, but for the frames that are lost or stranded. */
+    void renew(Handle handle) {
+        if (!abandonments.isEmpty() && Names.kind(handle.name) == Names.Kind.OBJECT) {
+            handle.fenceAt(emit(handle, Order.FENCED, new Frame.Renew(handle.name)));
+            handle.weight += handle.refill == Position.NONE ? 0 : REFILL_WEIGHT;
+            handle.refill = Position.NONE;
+        }
     }
 
     /** New weight for a host, which is not counted, or for an object whose home is here. */
@@ -127,7 +152,7 @@ public final class Handles {
     }
 
     static Order orderOf(Frame.Reach reach) {
-        return reach == Frame.Reach.MARKER ? Order.ASIDE : Order.LAZY;
+        return reach == Frame.Reach.MARKER || reach == Frame.Reach.SEVERED ? Order.ASIDE : Order.LAZY;
     }
 
     /** Weight that the home may not have counted yet is used only as a last resort, and then behind a fence. */

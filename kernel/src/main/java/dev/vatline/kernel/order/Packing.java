@@ -79,9 +79,19 @@ public final class Packing {
 
     /** Why a reference, or the object that it has settled to, is broken for its holder. Null if it is not. */
     Outcome.@Nullable Failure cutOf(long holder, Entry entry) {
-        return entry.cut == null && entry.outcome instanceof Outcome.Reference(long object)
-                ? clists.use(holder, object).cut
-                : entry.cut;
+        Entry direct = entry.cut == null && entry.outcome instanceof Outcome.Reference(long object)
+                ? clists.use(holder, object)
+                : entry;
+        if (direct.cut == null && handles.isStranded(direct.handle)) {
+            strand(direct);
+        }
+        return direct.cut;
+    }
+
+    /** Breaks a reference whose calls would all be stranded. It then needs its fence no longer, and spreads it no further. */
+    void strand(Entry entry) {
+        handles.renew(entry.handle);
+        entry.breakWith(Errors.stranded());
     }
 
     /** The copies for one value. */

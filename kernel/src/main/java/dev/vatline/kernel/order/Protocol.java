@@ -1,6 +1,7 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.link.Abandonments;
 import dev.vatline.kernel.link.Gate;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Seams;
@@ -12,6 +13,7 @@ import java.util.function.Consumer;
 
 /** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */
 public final class Protocol {
+    final Abandonments abandonments;
     public final Links links;
     public final Exports exports;
     final Handles handles;
@@ -26,7 +28,9 @@ public final class Protocol {
     public final Connections connections;
     public final Forwarding forwarding;
     public final Sending sending;
+    public final LostFrames lostFrames;
     public final Router router;
+    public final Repairing repairing;
 
     /** {@code unobserved} gets each rejection that nobody is waiting for. */
     public Protocol(
@@ -37,10 +41,11 @@ public final class Protocol {
             Mailboxes mailboxes,
             Consumer<Outcome.Failure> unobserved) {
         Seams seams = new Seams(store, agenda);
-        Gate gate = new Gate(store, agenda, seams);
-        links = new Links(store, settings, gate, agenda, () -> agenda.size() + mailboxes.runnableMail());
+        abandonments = new Abandonments(store);
+        Gate gate = new Gate(store, agenda, seams, abandonments);
+        links = new Links(store, settings, gate, abandonments, agenda, () -> agenda.size() + mailboxes.runnableMail());
         exports = new Exports(store, mailboxes);
-        handles = new Handles(store, links, exports);
+        handles = new Handles(store, links, abandonments, exports);
         clists = new CLists(store, handles);
         transit = new Transit(store, handles);
         packing = new Packing(store, handles, clists, transit);
@@ -51,10 +56,12 @@ public final class Protocol {
         places = new Places(store, agenda, alarms, handles, clists, transit, adoption);
         replies = new Replies(store, links, handles, clists, transit, packing, places, unobserved);
         connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
-        Relay relay =
-                new Relay(store, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
+        Relay relay = new Relay(
+                store, links, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding = new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay);
         sending = new Sending(store.kernel(), this, relay);
+        lostFrames = new LostFrames(links, transit, places, replies);
         router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);
+        repairing = new Repairing(store, this);
     }
 }

@@ -11,9 +11,11 @@ import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
+import dev.vatline.wire.Outcome;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +40,15 @@ public final class Relay {
 
     private final Store store;
 
+    private final Links links;
     private final Handles handles;
     private final Transit transit;
     private final Places places;
     private final Replies replies;
     private final Convoys convoys;
 
-    Relay(Store store, Handles handles, Transit transit, Places places, Replies replies, Convoys convoys) {
+    Relay(Store store, Links links, Handles handles, Transit transit, Places places, Replies replies, Convoys convoys) {
+        this.links = links;
         this.store = store;
 
         this.handles = handles;
@@ -54,11 +58,11 @@ public final class Relay {
         this.convoys = convoys;
     }
 
-    /** Sends a call, and returns its position, or {@link Position#NONE} if it was too large to send. */
+    /** Sends a call, and returns its position, or {@link Position#NONE} if it cannot be sent. */
     long post(Draft draft, Reply reply) {
         Envelope envelope = handles.post(draft.through, draft.order);
         Steps steps = draft.steps.apply(Carrier.of(envelope));
-        if (steps.sizeBytes() > Limits.FRAME_BYTES) {
+        if (steps.sizeBytes() > Limits.FRAME_BYTES || links.isAbandoned(draft.through.home)) {
             envelope.fill(new Frame.Count(draft.through.name, 0));
             transit.discard(steps);
             replies.credit(draft.context.charge());
@@ -71,6 +75,11 @@ public final class Relay {
                 ? Lineage.NONE
                 : draft.lineage.call() == Names.NONE ? Lineage.of(reply.place()) : draft.lineage;
         return envelope.fill(new Call(draft.through.name, draft.via, draft.tag, lineage, steps, reply, draft.context));
+    }
+
+    /** Why a call could not be sent. */
+    Outcome.Failure refusal(Draft draft) {
+        return links.isAbandoned(draft.through.home) ? Errors.abandoned(draft.through.home) : Errors.tooLarge();
     }
 
     /**
@@ -95,7 +104,7 @@ public final class Relay {
                 : onward(draft.through, wanted, watcher, isTailCall, convoy);
         long position = post(draft, onward);
         if (position == Position.NONE) {
-            replies.fail(wanted, isTailCall ? Errors.tooLarge().asRan() : Errors.tooLarge());
+            replies.fail(wanted, isTailCall ? refusal(draft).asRan() : refusal(draft));
         } else if (wanted.place() != Names.NONE) {
             Place place = Objects.requireNonNull(places.edit(wanted.place()));
             place.ran |= isTailCall;

@@ -4,6 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.link.Abandonments;
 import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Gate;
 import dev.vatline.kernel.link.Links;
@@ -31,6 +32,8 @@ public final class Router {
     private final Connections connections;
     private final Forwarding forwarding;
     private final Mailboxes mailboxes;
+    private final LostFrames lostFrames;
+    private final Abandonments abandonments;
     private long anomalies;
 
     Router(
@@ -54,6 +57,8 @@ public final class Router {
         this.connections = protocol.connections;
         this.forwarding = forwarding;
         this.mailboxes = mailboxes;
+        this.lostFrames = protocol.lostFrames;
+        this.abandonments = protocol.abandonments;
     }
 
     public void receive(int peer, byte[] packet) {
@@ -86,7 +91,15 @@ public final class Router {
                     gate.postpone(envelope);
                 }
             }
-        } while (retirement.sweepOne());
+        } while (endReturned() || retirement.sweepOne());
+    }
+
+    private boolean endReturned() {
+        Envelope envelope = links.takeReturned();
+        if (envelope != null) {
+            lostFrames.end(envelope.frame());
+        }
+        return envelope != null;
     }
 
     /** How many frames have named something that does not exist. */
@@ -101,25 +114,32 @@ public final class Router {
     }
 
     private void act(Envelope envelope) {
-        switch (envelope.frame()) {
-            case Call call -> call(call);
+        switch (envelope.isStranded() ? lostFrames.strand(envelope) : envelope.frame()) {
+            case Call call -> call(call, envelope.isStranded());
             case Frame.Count count -> count(count);
             case Frame.Watch watch -> atPlace(watch.target(), place -> forwarding.watch(watch, place));
             case Frame.Close close
             when Names.isPromise(close.target()) -> atPlace(close.target(), place -> forwarding.close(close, place));
             case Frame.Close close -> seams.close(close);
-            case Frame.Splice _ -> {}
+            case Frame.Splice _, Frame.Renew _ -> {}
+            case Frame.Stranded(long position) -> abandonments.strand(Position.sender(envelope.position()), position);
+            case null -> {}
             case Frame.Resolved resolved -> resolved(resolved, Position.sender(envelope.position()) != self);
             case Frame.Resolve resolve -> resolve(resolve);
             case Frame.Credit credit -> connections.credit(credit.charge(), credit.isBehind());
         }
     }
 
-    private void call(Call call) {
+    private void call(Call call, boolean isStranded) {
         transit.admit(call.steps());
         if (call.reply().place() != Names.NONE) {
             places.add(call.reply().place(), call.reply().isHidden(), call.lineage(), call.target());
         }
+        if (isStranded) {
+            replies.reject(call, Errors.stranded());
+            return;
+        }
+
         Place place = Names.isPromise(call.target()) ? places.edit(call.target()) : null;
         if (place != null) {
             forwarding.call(call, place);

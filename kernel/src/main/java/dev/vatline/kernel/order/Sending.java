@@ -143,10 +143,10 @@ public final class Sending {
 
     public void renew(long vat, long reference) {
         Entry entry = clists.use(vat, reference);
+        Entry direct = entry.outcome instanceof Outcome.Reference(long object) ? clists.use(vat, object) : entry;
         entry.cut = null;
-        if (entry.outcome instanceof Outcome.Reference(long object)) {
-            clists.use(vat, object).cut = null;
-        }
+        direct.cut = null;
+        handles.renew(direct.handle);
     }
 
     /** Uses a resolver. Its promise forks the outcome, so what is sent on it follows what the vat has sent on that. */
@@ -204,7 +204,7 @@ public final class Sending {
     private long post(long vat, Relay.Draft draft, Result result, long promise, long place) {
         long position = relay.post(draft, new Reply(place, false, 0, Watcher.of(self, vat, promise)));
         if (position == Position.NONE) {
-            refuse(vat, result, Errors.tooLarge());
+            refuse(vat, result, relay.refusal(draft));
         } else if (place == Names.NONE) {
             addResult(vat, new Handle(promise, self, Fence.NONE, 0));
         } else {

@@ -12,24 +12,31 @@ import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The sums of a recount, and the protocol's share of them. */
-public final class Tally {
+public sealed class Tally permits Survey {
     private final Map<Long, Long> counts = new TreeMap<>();
     private final Map<Long, Long> tickets = new TreeMap<>();
     private final Map<Key, Long> mentions = new LinkedHashMap<>();
     private final Map<Long, Long> vatOfObject = new HashMap<>();
     private final List<String> problems = new ArrayList<>();
+    private final Set<Integer> abandonedKernels = new HashSet<>();
 
-    public void read(Rows rows) {
+    public void expectRest(Rows rows) {
         for (Space busy : List.of(Space.AGENDA, Space.OUTBOXES, Space.PARKED, Space.LINGERING, Space.PACES)) {
             busy.forEach(rows, (key, _) -> problems.add("not at rest: " + busy + " has " + key));
         }
+    }
+
+    public void read(Rows rows) {
+        Space.ABANDONED.forEach(rows, (key, _) -> abandonedKernels.add((int) key.major()));
         Space.EXPORTS.forEach(rows, (key, in) -> {
             Export export = Export.read(in);
             vatOfObject.put(key.major(), export.vat);
@@ -38,7 +45,12 @@ public final class Tally {
         });
         Space.PLACES.forEach(rows, (key, in) -> count(key.major(), Place.read(in)));
         Space.ENTRIES.forEach(rows, (key, in) -> count(key, Entry.read(in)));
-        Space.HELD.forEach(rows, (_, in) -> carry(Frame.read(in) instanceof Call call ? call.steps() : null));
+        Space.HELD.forEach(rows, (_, in) -> {
+            if (Frame.read(in) instanceof Call call) {
+                waiting(call);
+                carry(call.steps());
+            }
+        });
         Space.TICKETS.forEach(rows, (key, in) -> {
             tickets.merge(key.major(), -1L, Long::sum);
             switch (Ticket.read(in)) {
@@ -67,6 +79,16 @@ public final class Tally {
         }
     }
 
+    /** Hears of each call that waits anywhere. Its copies are counted apart, since some may have been adopted. */
+    public void waiting(Call call) {}
+
+    /** Hears of each vat that is ending, before its entries. */
+    public void ending(long vat) {}
+
+    public void told(long vat, Mail.Told told) {
+        carry(told.answer().copies());
+    }
+
     public void carry(@Nullable Steps steps) {
         if (steps != null) {
             steps.toList().forEach(parcel -> carry(parcel.copies()));
@@ -84,8 +106,10 @@ public final class Tally {
     }
 
     public List<String> problems() {
-        counts.forEach((name, excess) ->
-                expect(excess == 0, name, "has handles that weigh " + excess + " more than its count"));
+        counts.forEach((name, excess) -> expect(
+                excess == 0 || (!Names.isPromise(name) && abandonedKernels.contains(Names.maker(name))),
+                name,
+                "has handles that weigh " + excess + " more than its count"));
         tickets.forEach(
                 (ticket, excess) -> expect(excess == 0, ticket, "has " + excess + " more users than ticket rows"));
         mentions.forEach((key, excess) -> expect(
@@ -95,7 +119,12 @@ public final class Tally {
         return problems;
     }
 
-    private void count(long promise, Place place) {
+    /** By how much each name's handles outweigh its count. */
+    Map<Long, Long> excessWeights() {
+        return counts;
+    }
+
+    void count(long promise, Place place) {
         expect(!place.isResolved() || place.count > 0, promise, "has not retired");
         hold(promise, -place.count);
         if (place.forwarder != null) {
@@ -109,7 +138,7 @@ public final class Tally {
         }
     }
 
-    private void count(Key key, Entry entry) {
+    void count(Key key, Entry entry) {
         expect(
                 entry.mentions > 0 || (entry.isUnresolved() && entry.isShared && entry.calls > 0),
                 key.minor(),
@@ -123,7 +152,7 @@ public final class Tally {
         }
     }
 
-    private void count(Handle handle) {
+    void count(Handle handle) {
         hold(handle.name, handle.weight + (handle.refill == Position.NONE ? 0 : Handles.REFILL_WEIGHT));
     }
 

@@ -23,7 +23,9 @@ public final class Agenda {
         /** A peer at which frames have passed that entries linger for. */
         LINGERING,
         /** The position of a frame that this kernel sent to itself in a step that had gone on too long. */
-        POSTPONED
+        POSTPONED,
+        /** An abandoned kernel whose outbox still has frames. */
+        ABANDONED_LINK
     }
 
     /** One piece of work. */

@@ -105,7 +105,15 @@ public enum Space {
     /** (first position, index): a part of a large bundle whose last part has not arrived. */
     ARRIVED_CHUNKS(46),
     /** (vat, 0): how much it has saved. See {@link SavedSizes}. */
-    SAVED_SIZES(47);
+    SAVED_SIZES(47),
+    /** (kernel, 0): an abandoned kernel, and whether frames still wait for its lost ones. */
+    ABANDONED(48),
+    /** (home, position): a frame that followed a lost one. */
+    STRANDED(49),
+    /** (peer, 0): its first stranded frame that it may not have been told of. */
+    UNREPORTED(50),
+    /** (0, 0): the id of the last batch of repairs. */
+    LAST_REPAIR(51);
 
     /** One more than the highest code. */
     static final int CODES = values().length;

@@ -55,4 +55,22 @@ public interface Delivery {
 
     /** A name that nothing has had before. */
     long fresh(Names.Kind kind);
+
+    /** One of a kernel's vats. */
+    sealed interface Resident {
+        long id();
+
+        /** A program's vat, with its first object and the state of that. */
+        record Named(long id, String name, String program, long root, Value state) implements Resident {}
+
+        /** A lasting session. */
+        record Session(long id, String holder, String name) implements Resident {}
+
+        record Nameless(long id) implements Resident {}
+    }
+
+    /** For a host alone: up to {@code limit} of its kernel's vats with higher ids, in order. It may pass their roots on. */
+    default List<Resident> residents(long afterId, int limit) {
+        return List.of();
+    }
 }

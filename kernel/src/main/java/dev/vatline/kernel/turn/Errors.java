@@ -49,6 +49,22 @@ public final class Errors {
         return new Outcome.Failure(Outcome.Certainty.THREW, "FailedByOperator", message, cause.origin());
     }
 
+    /** For a call that would have had to go to such a kernel. */
+    public static Outcome.Failure abandoned(int kernel) {
+        return notRun("Abandoned", "kernel " + kernel + " was lost, and an operator has abandoned it");
+    }
+
+    public static Outcome.Failure outcomeLost() {
+        return unknown(
+                "Abandoned", "the outcome depended on a kernel that was lost, and that an operator has abandoned");
+    }
+
+    public static Outcome.Failure stranded() {
+        return notRun(
+                "Stranded",
+                "calls on this reference had to follow something that was lost with an abandoned kernel: renew it, or let it go");
+    }
+
     public static Outcome.Failure pathTooLong() {
         return unknown("PathTooLong", "the promise resolves through more than " + Limits.PATH_PROMISES + " others");
     }

@@ -18,6 +18,9 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a program's turns: one message to one object, and then all of its effects or none. */
@@ -33,6 +36,9 @@ final class Turns {
     private final Protocol protocol;
     private final VatMeters meters;
     Observer observer = Observer.NONE;
+
+    @Nullable
+    Residents residents;
 
     Turns(
             Store store,
@@ -167,6 +173,7 @@ final class Turns {
         private final boolean isContinuation;
         private final byte @Nullable [] grant;
         private final long firstSerial = store.nextSerial();
+        private Set<Long> listedRoots = Set.of();
 
         View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
             this.vat = vat;
@@ -256,6 +263,16 @@ final class Turns {
         }
 
         @Override
+        public List<Resident> residents(long afterId, int limit) {
+            List<Resident> page =
+                    residents == null || !Names.isHost(object()) ? List.of() : residents.after(afterId, limit);
+            listedRoots = page.stream()
+                    .flatMap(it -> it instanceof Resident.Named named ? Stream.of(named.root()) : Stream.empty())
+                    .collect(Collectors.toSet());
+            return page;
+        }
+
+        @Override
         public boolean isFresh(long name) {
             return Names.maker(name) == store.kernel()
                     && Names.serial(name) >= firstSerial
@@ -265,7 +282,7 @@ final class Turns {
         @Override
         public boolean holds(long name) {
             Entry entry = name == object() ? null : protocol.clists.peek(vat.id, name);
-            return name == object() || (entry != null && entry.isUsable());
+            return name == object() || (entry != null && entry.isUsable()) || listedRoots.contains(name);
         }
 
         @Override

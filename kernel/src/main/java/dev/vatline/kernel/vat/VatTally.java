@@ -24,6 +24,13 @@ public final class VatTally {
     private VatTally() {}
 
     public static void read(int kernel, Rows rows, Tally tally) {
+        Space.VATS.forEach(rows, (key, in) -> {
+            if (Vat.read(in).isEnding) {
+                tally.ending(key.major());
+            }
+        });
+        Space.PACES.forEach(rows, (key, _) -> tally.hold(key.minor(), 1));
+        Space.PACED_CALLS.forEach(rows, (_, in) -> carry(Call.readFields(in), tally));
         Space.STATES.forEach(
                 rows,
                 (key, in) ->
@@ -43,14 +50,15 @@ public final class VatTally {
         readStalls(rows, tally);
         Space.OPEN_CALLS.forEach(rows, (key, in) -> {
             Call call = Call.readFields(in);
+            tally.waiting(call);
             tally.hold(call.target(), 1);
             tally.mention(key.major(), Names.NONE, call.steps().first().value().references());
             tally.carry(call.steps().rest());
         });
-        Space.INBOXES.forEach(rows, (_, in) -> {
+        Space.INBOXES.forEach(rows, (key, in) -> {
             switch (Mail.read(in)) {
-                case Mail.Delivery(Call call) -> tally.carry(call.steps());
-                case Mail.Told told -> tally.carry(told.answer().copies());
+                case Mail.Delivery(Call call) -> carry(call, tally);
+                case Mail.Told told -> tally.told(key.major(), told);
                 case Mail.Unheld _, Mail.Resume _, Mail.RetryParked _ -> {}
             }
         });
@@ -81,6 +89,11 @@ public final class VatTally {
                 .toList();
     }
 
+    private static void carry(Call call, Tally tally) {
+        tally.waiting(call);
+        tally.carry(call.steps());
+    }
+
     private static void readStalls(Rows rows, Tally tally) {
         Set<Key> triedCalls = new HashSet<>();
         Space.STALLS.forEach(rows, (key, in) -> {
@@ -91,7 +104,9 @@ public final class VatTally {
             }
         });
         Space.STALLED_CALLS.forEach(rows, (key, in) -> {
-            Steps steps = Call.readFields(in).steps();
+            Call call = Call.readFields(in);
+            Steps steps = call.steps();
+            tally.waiting(call);
             if (triedCalls.contains(key)) {
                 long vat = tally.vatOf(key.major(), Names.NONE);
                 tally.mention(vat, Names.NONE, steps.first().value().references());

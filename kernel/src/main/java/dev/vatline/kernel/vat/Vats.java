@@ -8,11 +8,13 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Mailboxes;
 import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Queues;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -60,6 +62,13 @@ final class Vats implements Mailboxes {
 
     Vat edit(long id) {
         return Objects.requireNonNull(vats.edit(id, 0));
+    }
+
+    /** Up to {@code limit} of the vats with higher ids, in order. */
+    List<Vat> after(long id, int limit) {
+        return vats.keys(new Key(id + 1, 0), new Key(Long.MAX_VALUE, 0), limit).stream()
+                .map(key -> Objects.requireNonNull(vats.peek(key.major(), 0)))
+                .toList();
     }
 
     void remove(long id) {

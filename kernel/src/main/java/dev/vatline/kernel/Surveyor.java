@@ -1,0 +1,24 @@
+package dev.vatline.kernel;
+
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.order.Survey;
+import dev.vatline.kernel.vat.VatTally;
+import java.util.Set;
+
+/** Reads the rows of the surviving kernels, one at a time, and finds their repairs. See {@link Survey}. */
+public final class Surveyor {
+    private final Survey survey;
+
+    public Surveyor(Set<Integer> abandoned) {
+        survey = new Survey(abandoned);
+    }
+
+    /** Returns false if this kernel has not abandoned exactly the same ones. Nothing that is found may then be used. */
+    public boolean read(int kernel, Rows rows) {
+        return survey.read(kernel, rows, tally -> VatTally.read(kernel, rows, tally));
+    }
+
+    public Survey.Findings finish(boolean renews) {
+        return survey.finish(renews);
+    }
+}

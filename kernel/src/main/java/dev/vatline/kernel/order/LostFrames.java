@@ -1,0 +1,93 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.turn.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Ends the frames that cannot go on as they are: those for an abandoned kernel, and those that follow a lost frame. */
+public final class LostFrames {
+    private final Links links;
+    private final Transit transit;
+    private final Places places;
+    private final Replies replies;
+
+    LostFrames(Links links, Transit transit, Places places, Replies replies) {
+        this.links = links;
+        this.transit = transit;
+        this.places = places;
+        this.replies = replies;
+    }
+
+    /** Does one step of an agenda's task. What these frames held may have gone further, so only a {@link Survey} can tell. */
+    public void discardSome(int peer) {
+        for (Envelope envelope : links.discardSome(peer)) {
+            if (envelope.frame() instanceof Call call && call.reply().equals(Reply.NONE)) {
+                replies.fail(Reply.NONE, Errors.abandoned(peer).asUnknown());
+            }
+        }
+    }
+
+    /** Ends a frame whose target is nowhere. It is not a call, since {@link Relay} sends none that way. */
+    void end(Frame frame) {
+        switch (frame) {
+            case Frame.Watch watch -> fail(watch.watcher());
+            case Frame.Resolved resolved -> transit.discard(resolved.answer().copies());
+            case Frame.Resolve resolve -> transit.discard(resolve.resolution());
+            default -> {}
+        }
+    }
+
+    /** Takes a stranded frame. Returns what of it is still to be done, since counts and seams must add up all the same. */
+    @Nullable
+    Frame strand(Envelope envelope) {
+        Frame frame = envelope.frame();
+        if (frame instanceof Frame.Renew || frame instanceof Frame.Resolved) {
+            return frame;
+        }
+        links.strand(envelope.position());
+        return switch (frame) {
+            case Frame.Count count -> lacksPlace(count.target()) ? null : count;
+            case Frame.Watch watch -> strand(watch);
+            case Frame.Close close -> lacksPlace(close.target()) ? null : sever(close);
+            case Frame.Resolve resolve -> {
+                transit.discard(resolve.resolution());
+                yield new Frame.Resolve(resolve.target(), Answer.of(Errors.outcomeLost()));
+            }
+            default -> frame;
+        };
+    }
+
+    /** An answer that is an object would say that the calls ahead of the watch have been sent on. */
+    private @Nullable Frame strand(Frame.Watch watch) {
+        Place place = places.edit(watch.target());
+        if (place != null && place.value != null) {
+            return watch;
+        }
+        fail(watch.watcher());
+        return place != null && watch.holds() ? new Frame.Count(watch.target(), 1) : null;
+    }
+
+    private static Frame sever(Frame.Close close) {
+        return close.reach() == Frame.Reach.SPLICE || close.reach() == Frame.Reach.MARKER
+                ? new Frame.Close(close.target(), close.drops(), close.ticket(), Frame.Reach.SEVERED, close.via())
+                : close;
+    }
+
+    /** The call that would have made the place may be what was lost. */
+    private boolean lacksPlace(long target) {
+        return Names.isPromise(target) && places.edit(target) == null;
+    }
+
+    private void fail(Watcher watcher) {
+        if (!watcher.isProbe()) {
+            replies.answer(watcher, _ -> Answer.of(Errors.outcomeLost()));
+        }
+    }
+}

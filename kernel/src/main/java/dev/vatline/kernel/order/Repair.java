@@ -1,0 +1,44 @@
+package dev.vatline.kernel.order;
+
+import java.util.List;
+
+/**
+ * One thing that a {@link Survey} has found a kernel must do, because others were abandoned. Each stays right however
+ * much later it is done, as long as it is done once.
+ */
+public sealed interface Repair {
+    /** Corrects a count in two parts. The second waits for the frames that were on their way to add to it. */
+    record Weight(long name, long now, long later, long[] after) implements Repair {}
+
+    /** Fails a watcher that nothing will answer, or whose holder's calls and close could not follow the answer. */
+    record Answer(long holder, long ticket) implements Repair {}
+
+    /**
+     * Sends the close that a seam will never get.
+     *
+     * @param place where the holder's calls wait, or {@code Names.NONE} if none is left on the old path
+     */
+    record Close(long place, long ticket, boolean isSpliced) implements Repair {}
+
+    /** Gives a connection the credit for calls that are lost. */
+    record Credit(long vat, int connection, long bytes) implements Repair {}
+
+    /** Breaks a reference if it still follows a position that is lost or stranded. */
+    record Strand(long holder, long name, long position) implements Repair {}
+
+    /** Lets calls run again on a reference that followed such a position. */
+    record Renew(long holder, long name) implements Repair {}
+
+    /** Forgets a stranded position that nothing names. */
+    record Forget(int home, long position) implements Repair {}
+
+    /** Strands the frames that wait for an abandoned kernel's. It comes after all weights, since those frames use them. */
+    record GiveUp(int kernel) implements Repair {}
+
+    /**
+     * Some repairs, to be made together and once.
+     *
+     * @param previous the id of the last batch that the kernel had made when it was surveyed, or of the one before this
+     */
+    record Batch(long previous, long id, List<Repair> repairs) {}
+}

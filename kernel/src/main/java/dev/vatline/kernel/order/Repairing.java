@@ -1,0 +1,103 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Errors;
+import java.util.Objects;
+
+/** Abandons kernels, and makes the repairs that a {@link Survey} has found. */
+public final class Repairing {
+    private final int self;
+    private final Protocol protocol;
+    private final Table<Long> lastBatch;
+
+    Repairing(Store store, Protocol protocol) {
+        this.self = store.kernel();
+        this.protocol = protocol;
+        lastBatch = store.table(Space.LAST_REPAIR, (id, out) -> out.number(id), Decoder::number);
+    }
+
+    public void abandon(int peer) {
+        if (peer != self && protocol.links.abandon(peer)) {
+            protocol.retirement.notePassed(peer);
+        }
+    }
+
+    /** Returns false, and changes nothing, if other repairs have been made since the batch's survey. */
+    public boolean apply(Repair.Batch batch) {
+        if (batch.repairs().isEmpty()) {
+            return true;
+        }
+        long last = Objects.requireNonNullElse(lastBatch.peek(0, 0), 0L);
+        if (last != batch.previous()) {
+            return last == batch.id();
+        }
+        lastBatch.put(0, 0, batch.id());
+        for (Repair repair : batch.repairs()) {
+            apply(repair);
+            protocol.router.endStep();
+        }
+        return true;
+    }
+
+    private void apply(Repair repair) {
+        switch (repair) {
+            case Repair.Weight weight -> weigh(weight);
+            case Repair.Answer(long holder, long ticket) ->
+                tell(Fence.NONE, new Frame.Resolved(holder, ticket, Answer.of(Errors.outcomeLost())));
+            case Repair.Close(long place, long ticket, boolean isSpliced) -> {
+                if (place == Names.NONE || protocol.places.edit(place) != null) {
+                    Frame.Reach reach = isSpliced ? Frame.Reach.SEVERED : Frame.Reach.SEAM;
+                    tell(Fence.NONE, new Frame.Close(place, false, ticket, reach, Via.NONE));
+                }
+            }
+            case Repair.Credit(long vat, int connection, long bytes) ->
+                protocol.connections.credit(new Charge(vat, connection, bytes), false);
+            case Repair.Strand(long holder, long name, long position) -> {
+                Entry entry = protocol.clists.edit(holder, name);
+                if (entry != null && entry.isUsable() && Via.contains(entry.handle.followed(), position)) {
+                    protocol.packing.strand(entry);
+                }
+            }
+            case Repair.Renew(long holder, long name) -> {
+                Entry entry = protocol.clists.peek(holder, name);
+                if (entry != null && entry.isUsable()) {
+                    protocol.sending.renew(holder, name);
+                }
+            }
+            case Repair.Forget(int home, long position) -> protocol.abandonments.forget(home, position);
+            case Repair.GiveUp(int kernel) -> protocol.links.giveUpOn(kernel);
+        }
+    }
+
+    /** What has retired since the survey had nothing to correct. */
+    private void weigh(Repair.Weight weight) {
+        long name = weight.name();
+        if (Names.isPromise(name) ? protocol.places.edit(name) == null : protocol.exports.find(name) == null) {
+            return;
+        }
+        Export export = protocol.exports.find(name);
+        if (export != null && weight.after().length == 0 && export.count + weight.now() + weight.later() <= 0) {
+            // If it is a resolver, it may well have been used.
+            protocol.places.resolve(protocol.exports.takePromise(name), Answer.of(Errors.outcomeLost()), false);
+        }
+        if (weight.now() > 0) {
+            tell(Fence.NONE, new Frame.Count(name, weight.now()));
+        }
+        if (weight.later() < 0) {
+            tell(weight.after(), new Frame.Count(name, weight.later()));
+        }
+    }
+
+    private void tell(long[] after, Frame frame) {
+        protocol.links.post(self, after, true).fill(frame);
+    }
+}

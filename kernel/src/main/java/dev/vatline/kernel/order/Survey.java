@@ -1,0 +1,299 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.frame.Copy;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.frame.Watcher;
+import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.LinkSurvey;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.turn.Errors;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the repairs that abandoned kernels make necessary, from a consistent cut of all the others.
+ *
+ * <p>No survivor can tell alone. A watcher travels with the work, and weight is passed on without a word to its home. But
+ * once every survivor has stopped hearing the abandoned kernels, whatever is in none of them is gone for good. So the
+ * cluster runs on while it is surveyed. With nothing abandoned, a survey finds nothing.
+ */
+public final class Survey extends Tally {
+    /**
+     * What was found.
+     *
+     * @param repairs by kernel, in the order in which they must be made
+     * @param lastBatches by kernel, for its first {@link Repair.Batch}
+     * @param isLast false if another survey must follow these repairs
+     * @param strandedReferences how many references to surviving objects are broken, and stay so
+     */
+    public record Findings(
+            Map<Integer, List<Repair>> repairs,
+            Map<Integer, Long> lastBatches,
+            boolean isLast,
+            long strandedReferences) {}
+
+    private record Grip(int kernel, long holder, Handle handle, boolean isStranded) {}
+
+    private final Set<Integer> abandoned;
+    private final LinkSurvey links = new LinkSurvey();
+    private final PathSurvey paths;
+    private final Map<Integer, Long> lastBatches = new TreeMap<>();
+    private final Map<Integer, List<Repair>> repairs = new TreeMap<>();
+    private final Map<Long, Integer> homes = new HashMap<>();
+    private final Set<Long> endingVats = new HashSet<>();
+    private final Set<Long> admittedTickets = new HashSet<>();
+    private final Map<Key, Long> uncreditedBytes = new TreeMap<>();
+    private final List<Grip> grips = new ArrayList<>();
+
+    /** Each position that something follows, by its home. */
+    private final Set<Key> followed = new HashSet<>();
+
+    /** By name: the frames under way that add to its count, and how much they add. */
+    private final Map<Long, long[]> additions = new HashMap<>();
+
+    private final Map<Long, Long> addedWeight = new HashMap<>();
+    private int kernel;
+
+    public Survey(Set<Integer> abandoned) {
+        this.abandoned = abandoned;
+        paths = new PathSurvey(abandoned);
+    }
+
+    /** Whether a survey reads the rows of a space. What programs have saved is most of a kernel, and is not needed. */
+    public static boolean needs(byte space) {
+        return space != Space.STATES.code() && space != Space.OBJECT_ROWS.code() && space != Space.EVENTS.code();
+    }
+
+    /** Reads one surviving kernel. Returns false if it has not abandoned exactly the same ones, and the survey is void. */
+    public boolean read(int id, Rows rows, Consumer<Tally> readVats) {
+        kernel = id;
+        readVats.accept(this);
+        read(rows);
+        links.read(id, rows);
+        lastBatches.put(id, 0L);
+        Space.LAST_REPAIR.forEach(rows, (_, in) -> lastBatches.put(id, in.number()));
+        Space.EXPORTS.forEach(rows, (key, _) -> homes.put(key.major(), id));
+        Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
+        Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
+        Space.CONNECTIONS.forEach(
+                rows,
+                (key, in) -> uncreditedBytes.merge(key, Connections.Connection.read(in).undeliveredBytes, Long::sum));
+        Space.TICKETS.forEach(rows, (key, in) -> {
+            admittedTickets.add(key.major());
+            if (Ticket.read(in) instanceof Ticket.Loose(Copy.OfPromise copy)) {
+                paths.copy(id, copy);
+            }
+        });
+        return links.abandonedBy(id).keySet().equals(abandoned);
+    }
+
+    /** Ends the survey. Stranded references are renewed if {@code renews} says so, and always if a host has them. */
+    public Findings finish(boolean renews) {
+        links.underWay().forEach(this::underWay);
+        boolean mustWait = weigh();
+        mustWait |= paths.finish(links.seams(), this::add);
+        for (int id : lastBatches.keySet()) {
+            links.abandonedBy(id).forEach((gone, hasGivenUp) -> {
+                if (!hasGivenUp) {
+                    add(id, new Repair.GiveUp(gone));
+                }
+            });
+        }
+        boolean isLast = !mustWait && repairs.isEmpty();
+        uncreditedBytes.forEach((key, bytes) -> {
+            if (bytes > 0) {
+                add(Names.maker(key.major()), new Repair.Credit(key.major(), (int) key.minor(), bytes));
+            }
+        });
+        for (int id : lastBatches.keySet()) {
+            links.strandedAt(id).stream()
+                    .filter(position -> !followed.contains(position))
+                    .forEach(position -> add(id, new Repair.Forget((int) position.major(), position.minor())));
+        }
+        long stranded = 0;
+        for (Grip grip : grips) {
+            stranded += review(grip, renews) ? 1 : 0;
+        }
+        return new Findings(repairs, lastBatches, isLast, stranded);
+    }
+
+    @Override
+    public void waiting(Call call) {
+        paths.watcher(call.reply().watcher());
+        charge(call.context().charge());
+    }
+
+    @Override
+    public void told(long vat, Mail.Told told) {
+        super.told(vat, told);
+        paths.answer(told.ticket() == told.promise() ? vat : Names.NONE, told.ticket());
+    }
+
+    @Override
+    public void ending(long vat) {
+        endingVats.add(vat);
+    }
+
+    @Override
+    public void carry(List<Copy> copies) {
+        super.carry(copies);
+        for (Copy copy : copies) {
+            switch (copy) {
+                case Copy.OfObject object -> follow(Handle.of(object));
+                case Copy.OfPromise promise -> follow(Handle.of(promise));
+                case Copy.Settled _ -> {}
+            }
+        }
+    }
+
+    @Override
+    void count(long promise, Place place) {
+        super.count(promise, place);
+        homes.put(promise, kernel);
+        paths.place(kernel, promise, place);
+    }
+
+    @Override
+    void count(Key key, Entry entry) {
+        super.count(key, entry);
+        Handle handle = entry.handle;
+        if (entry.isUnresolved() && (entry.calls > 0 || entry.inheritance != null)) {
+            paths.holder(entry.ticket);
+        }
+        if (endingVats.contains(key.major())) {
+            return;
+        }
+        paths.entry(kernel, key.major(), entry);
+        boolean isStranded = Errors.stranded().equals(entry.cut);
+        boolean mayBeStranded = Names.kind(handle.name) == Names.Kind.OBJECT && handle.followed().length > 0;
+        if (entry.isUsable() && (isStranded || mayBeStranded)) {
+            grips.add(new Grip(kernel, key.major(), handle, isStranded));
+        }
+    }
+
+    @Override
+    void count(Handle handle) {
+        super.count(handle);
+        follow(handle);
+    }
+
+    private void follow(Handle handle) {
+        follow(handle.home, Fence.with(handle.followed(), handle.refill));
+    }
+
+    private void follow(int home, long[] fence) {
+        Arrays.stream(fence).forEach(position -> followed.add(new Key(home, position)));
+    }
+
+    private void underWay(Envelope envelope) {
+        kernel = envelope.receiver();
+        follow(kernel, envelope.after());
+        paths.frame(kernel, envelope.frame(), false);
+        switch (envelope.frame()) {
+            case Call call -> {
+                waiting(call);
+                call.steps().toList().forEach(parcel -> arriving(parcel.copies()));
+                if (!homes.containsKey(call.reply().place())) {
+                    change(call.reply().place(), 1, envelope);
+                }
+            }
+            case Frame.Count(long target, long change) -> change(target, change, envelope);
+            case Frame.Watch watch -> change(watch.target(), watch.holds() ? 1 : 0, envelope);
+            case Frame.Close close -> change(close.target(), close.drops() ? -1 : 0, envelope);
+            case Frame.Resolved resolved -> arriving(resolved.answer().copies());
+            case Frame.Resolve(long _, Answer answer) -> arriving(answer.copies());
+            case Frame.Resolve(long _, Resolution.Onward onward) -> count(Handle.of(onward));
+            case Frame.Credit credit -> charge(credit.charge());
+            case Frame.Splice _, Frame.Stranded _, Frame.Renew _ -> {}
+        }
+    }
+
+    /** A promise's copy is counted by its ticket, which it has only once its frame has passed. */
+    private void arriving(List<Copy> copies) {
+        carry(copies);
+        for (Copy copy : copies) {
+            if (copy instanceof Copy.OfPromise promise && !admittedTickets.contains(promise.ticket())) {
+                hold(promise.name(), 1);
+                paths.copy(kernel, promise);
+            }
+        }
+    }
+
+    private void change(long name, long change, Envelope envelope) {
+        hold(name, -change);
+        if (change > 0 && name != Names.NONE) {
+            additions.merge(name, Fence.of(envelope.position()), Via::join);
+            addedWeight.merge(name, change, Long::sum);
+        }
+    }
+
+    private void charge(@Nullable Charge charge) {
+        if (charge != null) {
+            uncreditedBytes.merge(new Key(charge.vat(), charge.connection()), -charge.bytes(), Long::sum);
+        }
+    }
+
+    /**
+     * Corrects the counts. Lost weight may be all that keeps a name alive until the additions under way have come, and
+     * a stranded subtraction does not wait for them. So they are added at once, and taken off again behind them.
+     *
+     * @return whether a place that has yet to be made will have a wrong count
+     */
+    private boolean weigh() {
+        boolean mustWait = false;
+        for (Map.Entry<Long, Long> count : excessWeights().entrySet()) {
+            long name = count.getKey();
+            long excess = count.getValue();
+            long added = addedWeight.getOrDefault(name, 0L);
+            Integer home = homes.get(name);
+            if (home == null) {
+                mustWait |= excess != 0 && paths.willHavePlace(name);
+            } else if (excess != 0 || (added > 0 && links.abandonedBy(home).containsValue(false))) {
+                long[] after = additions.getOrDefault(name, Fence.NONE);
+                add(home, new Repair.Weight(name, added + Math.max(excess, 0), Math.min(excess, 0) - added, after));
+            }
+        }
+        return mustWait;
+    }
+
+    /** Returns whether the reference stays broken. */
+    private boolean review(Grip grip, boolean renews) {
+        Handle handle = grip.handle;
+        OptionalLong stranded = Arrays.stream(handle.followed())
+                .filter(position -> links.isLostOrStranded(handle.home, position))
+                .findFirst();
+        if (!grip.isStranded && stranded.isEmpty()) {
+            return false;
+        }
+        if (renews || grip.holder == Names.systemVat(grip.kernel)) {
+            add(grip.kernel, new Repair.Renew(grip.holder, handle.name));
+            return false;
+        }
+        if (!grip.isStranded) {
+            add(grip.kernel, new Repair.Strand(grip.holder, handle.name, stranded.getAsLong()));
+        }
+        return true;
+    }
+
+    private void add(int to, Repair repair) {
+        repairs.computeIfAbsent(to, _ -> new ArrayList<>()).add(repair);
+    }
+}

@@ -1,0 +1,37 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.kernel.turn.Delivery;
+import java.util.List;
+import java.util.Objects;
+
+/** Lists a kernel's vats and lasting sessions for its host, which gives their names to a new directory shard. */
+final class Residents {
+    private final Vats vats;
+    private final Heap heap;
+    private final Sessions sessions;
+
+    Residents(Vats vats, Heap heap, Sessions sessions) {
+        this.vats = vats;
+        this.heap = heap;
+        this.sessions = sessions;
+    }
+
+    List<Delivery.Resident> after(long id, int limit) {
+        return vats.after(id, limit).stream().map(this::describe).toList();
+    }
+
+    private Delivery.Resident describe(Vat vat) {
+        if (!vat.isEnding && vat.isSession && sessions.peek(vat.id).isLasting) {
+            Decoder key = new Decoder(sessions.peek(vat.id).nameKey);
+            key.tag();
+            return new Delivery.Resident.Session(vat.id, key.text(), vat.name);
+        }
+        // A vat's first object is named just before the vat is, and all its others later.
+        long[] first = vat.isEnding || vat.isSession || vat.name.isEmpty() ? new long[0] : heap.objects(vat.id, 1);
+        return first.length > 0 && first[0] < vat.id
+                ? new Delivery.Resident.Named(
+                        vat.id, vat.name, vat.program, first[0], Objects.requireNonNull(heap.state(vat.id, first[0])))
+                : new Delivery.Resident.Nameless(vat.id);
+    }
+}
