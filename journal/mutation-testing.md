@@ -104,5 +104,5 @@ PIT ran over `log.raft` against that package's own tests, with no simulator, in 
 | The index in an entry of members | Nothing compared it with the entry's own |
 | A voter's new timeout, and no support for a poll in a term that has begun | They change only the time |
 
-Of the 26 left, 14 are in accessors and helpers that only code outside the core calls, and 8 move a boundary by one. Two are the check of a proposal's kind. The last two, the resignation of
+Of the 26 left, 13 are in accessors and helpers that only code outside the core calls, and 9 move a boundary by one. Two are the check of a proposal's kind. The last two, the resignation of
 one of two leaders of a term, were given a test afterwards.
