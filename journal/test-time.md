@@ -27,6 +27,9 @@ been the load. Profiles of the last two were flat but for one place: the oracle'
 had ever had. It now skips the copies that are too old. The five long seeds went from 19.8, 21.5 and 19.6 s to 14.0, 15.5 and 14.0 s on one core, with
 the same reports there and on 500 short seeds, whose time did not improve.
 
+With aimed faults, stalls and restarts beside a dead node, 600 random runs on whole clusters take 97 s of processor time, against 69 s in the first release. A profile put
+37% of that in the programs' stack overflows. Trying far fewer of them gained nothing (110 s against 107), so that profile had misled, and they stay.
+
 ## What running side by side broke
 
 - Two clusters that were set up at once could pick the same free ports. Each now holds the UDP ports of the same numbers.
