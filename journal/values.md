@@ -64,6 +64,10 @@ has effects: it exports objects and makes broken promises. At first any change a
 benchmarks, which puts a field's list in a row and then adds to the field. Such a collection is the program's own, so the turn now fails
 only if the change is saved nowhere and did not just empty it.
 
+**`Set.of` iterates in another order in each JVM,** so a failover could move a remainder's cent to another payee. The meter replaces it and its relatives
+with ones that keep the order given. `HashMap` is left as it is, although its order also varies for keys that hash by identity, such as enums: making it
+linked would change the results of every program with string keys, and differ from what the test kit runs.
+
 **Strict input needs no flag.** A vat cannot know who sent a message, and a flag on the message would miss resolvers and JavaScript's
 answers. But JSON objects reach the writer as maps, and Java's records as records. Maps are now written with a count and records with
 a break, and a record that is read from a counted map must match exactly. Both were already legal CBOR to the first release's reader.

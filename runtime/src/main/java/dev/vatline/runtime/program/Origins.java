@@ -32,6 +32,10 @@ public final class Origins {
         return origins;
     }
 
+    static boolean areRecorded() {
+        return CURRENT.get() != null;
+    }
+
     /** Whether {@link #note} must follow a call. */
     static boolean areNoted(InvokeInstruction call) {
         ClassDesc made = call.typeSymbol().returnType();

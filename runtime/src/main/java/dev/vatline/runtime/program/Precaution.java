@@ -69,9 +69,7 @@ record Precaution(String forecast, List<Integer> operands) {
             case "Arrays.copyOfRange" -> one("copyRange", 1, 2);
             case "HashMap.<init>", "HashSet.<init>", "LinkedHashMap.<init>", "LinkedHashSet.<init>" ->
                 types.contains(CD_float) ? one("loadFactor", 1) : List.of();
-            // These print a key that is repeated.
-            case "Set.of", "Map.ofEntries" -> each("print", IntStream.rangeClosed(0, last));
-            case "Map.of" -> each("print", IntStream.rangeClosed(0, last).filter(index -> index % 2 == 0));
+
             default -> name.equals("toString") && canHoldOthers(owner) ? one("print", 0) : List.of();
         };
     }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 final class ProgramLoader extends ClassLoader {
     private static final String NAME = "vat-program";
     private static final Set<String> METERING_CLASSES = Stream.of(
-                    Meter.class, Forecast.class, Origins.class, Streams.class, Texts.class)
+                    Meter.class, Forecast.class, OrderedCollections.class, Origins.class, Streams.class, Texts.class)
             .map(Class::getName)
             .collect(Collectors.toUnmodifiableSet());
 

@@ -7,8 +7,8 @@ import java.util.Objects;
 import java.util.Spliterator;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collector;
-import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -66,15 +66,15 @@ public final class Streams {
     }
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(Function<T, K> keys, Function<T, V> values) {
-        return Collector.<T, Map<K, V>>of(
-                HashMap::new, (all, item) -> putNew(all, keys.apply(item), values.apply(item)), (all, more) -> {
-                    more.forEach((key, value) -> putNew(all, key, value));
-                    return all;
-                });
+        return toNewKeys(HashMap::new, keys, values);
     }
 
-    public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(Function<T, K> keys, Function<T, V> values) {
-        return Collectors.collectingAndThen(toMap(keys, values), Map::copyOf);
+    static <T, K, V> Collector<T, ?, Map<K, V>> toNewKeys(
+            Supplier<Map<K, V>> empty, Function<T, K> keys, Function<T, V> values) {
+        return Collector.of(empty, (all, item) -> putNew(all, keys.apply(item), values.apply(item)), (all, more) -> {
+            more.forEach((key, value) -> putNew(all, key, value));
+            return all;
+        });
     }
 
     private static <K, V> void putNew(Map<K, V> all, K key, V value) {

@@ -59,6 +59,30 @@ class OrdinaryJavaTest {
                 .isEqualTo("{NOVEMBER=2, DECEMBER=1} [NOVEMBER, DECEMBER] [NOVEMBER, DECEMBER]");
     }
 
+    @Test
+    void unmodifiableSetsAndMapsKeepTheOrderThatTheyWereGiven() {
+        Bench bench = IsolationTest.bench(IsolationTest.program("""
+                List<String> names = List.of("f", "b", "e", "a", "d", "c", "h", "g");
+                List<Collection<String>> all = List.of(
+                        NAMES,
+                        Set.of(names.toArray(String[]::new)),
+                        Optional.of(names).map(Set::copyOf).get(),
+                        Map.of("f", 1, "b", 1, "e", 1, "a", 1, "d", 1, "c", 1, "h", 1, "g", 1).keySet(),
+                        Map.copyOf(names.stream().collect(Collectors.toUnmodifiableMap(n -> n, n -> 1))).keySet(),
+                        names.stream().collect(Collectors.toUnmodifiableMap(n -> n, n -> 1, Integer::sum)).keySet(),
+                        names.stream().collect(Collectors.toUnmodifiableSet()));
+                result = all.stream().map(each -> String.join("", each)).distinct().toList() + " " + RATES;
+                try { Set.of(1, 2, 1); } catch (IllegalArgumentException e) { result += " " + e.getMessage(); }
+                """, """
+                static final Set<String> NAMES = Set.of("f", "b", "e", "a", "d", "c", "h", "g");
+                static final Map<String, Integer> RATES =
+                        Map.ofEntries(Map.entry("z", 1), Map.entry("x", 2), Map.entry("y", 3));
+                Map<String, Integer> byAccess() { return new LinkedHashMap<>(16, 1, true); }
+                """));
+        assertThat(bench.ask(bench.create("app.App"), "run"))
+                .isEqualTo("[fbeadchg] {z=1, x=2, y=3} duplicate element: 1");
+    }
+
     private static String run(Code code) {
         Bench bench = Jars.bench(code);
         return (String) bench.ask(bench.create("app.App"), "run");

@@ -1,0 +1,93 @@
+package dev.vatline.runtime.program;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
+
+/**
+ * The JDK's unmodifiable sets and maps iterate in another order in each process, so a failover could change a program's
+ * results. These keep the order in which their items were given. See {@link Replacements}.
+ */
+public final class OrderedCollections {
+    private OrderedCollections() {}
+
+    public static <T> Set<T> setOf(T[] items) {
+        Set<T> set = copyOf(Arrays.asList(items));
+        if (set.size() < items.length) {
+            Forecast.print(Arrays.asList(items));
+            return Set.of(items); // It throws, and names the repeated item.
+        }
+        return set;
+    }
+
+    public static Map<Object, Object> mapOf(Object[] keysAndValues) {
+        Map<Object, Object> map = new LinkedHashMap<>();
+        for (int i = 0; i < keysAndValues.length; i += 2) {
+            putNew(map, keysAndValues[i], keysAndValues[i + 1]);
+        }
+        return frozen(map);
+    }
+
+    public static <K, V> Map<K, V> ofEntries(Map.Entry<K, V>[] entries) {
+        Map<K, V> map = new LinkedHashMap<>();
+        for (Map.Entry<K, V> entry : entries) {
+            putNew(map, entry.getKey(), entry.getValue());
+        }
+        return frozen(map);
+    }
+
+    public static <T> Set<T> copyOf(Collection<T> items) {
+        Set<T> set = new LinkedHashSet<>(items);
+        set.forEach(Objects::requireNonNull);
+        Set<T> view = Collections.unmodifiableSet(set);
+        Origins.note(view, set);
+        return view;
+    }
+
+    public static <K, V> Map<K, V> copyOf(Map<K, V> entries) {
+        Map<K, V> map = new LinkedHashMap<>();
+        entries.forEach((key, value) -> putNew(map, key, value));
+        return frozen(map);
+    }
+
+    public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
+        return Collectors.collectingAndThen(Collectors.toCollection(LinkedHashSet<T>::new), OrderedCollections::copyOf);
+    }
+
+    public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(Function<T, K> keys, Function<T, V> values) {
+        return Collectors.collectingAndThen(
+                Streams.toNewKeys(LinkedHashMap::new, keys, values), OrderedCollections::copyOf);
+    }
+
+    public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
+            Function<T, K> keys, Function<T, V> values, BinaryOperator<V> merge) {
+        return Collectors.collectingAndThen(
+                Collectors.<T, K, V, Map<K, V>>toMap(keys, values, merge, LinkedHashMap::new),
+                OrderedCollections::copyOf);
+    }
+
+    private static <K, V> void putNew(Map<K, V> map, K key, V value) {
+        if (map.put(Objects.requireNonNull(key), Objects.requireNonNull(value)) != null) {
+            Forecast.print(key);
+            throw new IllegalArgumentException("duplicate key: " + key);
+        }
+    }
+
+    /** Its contents are noted, so that it can be a static field's value. */
+    private static <K, V> Map<K, V> frozen(Map<K, V> map) {
+        Map<K, V> view = Collections.unmodifiableMap(map);
+        if (Origins.areRecorded()) {
+            Origins.note(view, Map.copyOf(map));
+        }
+        return view;
+    }
+}
