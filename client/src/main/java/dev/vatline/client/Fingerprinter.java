@@ -37,14 +37,17 @@ final class Fingerprinter {
     private void add(int index, Draft.Step step) {
         if (step instanceof Draft.Call call) {
             add(mix(index, 0), Binder.targetOf(call));
-            add(mix(index, 1), call.message(), call.mentions());
+            add(
+                    mix(index, 1),
+                    new ValueHash(call.message(), Names.isHost(call.target().claim.kernelName)),
+                    call.mentions());
             if (call.result() != null) {
                 stepsByResult.put(call.result(), index);
             }
         } else if (step instanceof Draft.Resolve resolve) {
             add(mix(index, 2), resolve.resolver());
             switch (resolve.outcome()) {
-                case Outcome.Data(Value value) -> add(mix(index, 3), value, resolve.mentions());
+                case Outcome.Data(Value value) -> add(mix(index, 3), new ValueHash(value, false), resolve.mentions());
                 case Outcome.Reference _ ->
                     add(mix(index, 4), resolve.mentions().getFirst());
                 case Outcome.Failure failure ->
@@ -55,8 +58,7 @@ final class Fingerprinter {
         }
     }
 
-    private void add(long place, Value value, List<Held> references) {
-        var hash = new ValueHash(value);
+    private void add(long place, ValueHash hash, List<Held> references) {
         sum += Fingerprint.term(place, hash.hash());
         hash.places().forEach(inner -> add(mix(place, inner.path()), references.get(inner.reference())));
     }

@@ -18,11 +18,16 @@ public final class ValueHash {
     /** A reference, by its index in the value's table, and a hash of the way to it. */
     public record Place(int reference, long path) {}
 
+    private static final long CONSTRUCTION = mix(5, Fingerprint.hash("construction".getBytes(UTF_8)));
+
     private final CborReader in;
     private final List<Place> places = new ArrayList<>();
+    private final boolean isForHost;
     private final long hash;
 
-    public ValueHash(Value value) {
+    /** @param isForHost whether it is a message to a host, in which an order for a vat has its arguments {@link Packed} */
+    public ValueHash(Value value, boolean isForHost) {
+        this.isForHost = isForHost;
         in = new CborReader(value.bytes());
         hash = value.bytes().length == 0 ? 0 : item(in.next());
     }
@@ -70,9 +75,24 @@ public final class ValueHash {
         while (in.next() != Token.END) {
             long name = item(in.token());
             in.next();
-            sum += part(name);
+            sum += isForHost && name == CONSTRUCTION ? packed() : part(name);
         }
         return sum;
+    }
+
+    private long packed() {
+        in.next();
+        in.next();
+        var inner = new ValueHash(new Value(in.bytes(), Value.EMPTY.references()), false);
+        in.next();
+        in.next();
+        List<Integer> references = new ArrayList<>();
+        while (in.next() != Token.END) {
+            references.add((int) in.longValue());
+        }
+        in.next();
+        inner.places.forEach(place -> places.add(new Place(references.get(place.reference), place.path)));
+        return inner.hash;
     }
 
     private long part(long label) {

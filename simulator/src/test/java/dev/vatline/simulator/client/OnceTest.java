@@ -41,6 +41,19 @@ class OnceTest extends ClientTestBase {
         }
     }
 
+    static final class Guild extends Durable<Void> implements Clearing {
+        private final int size;
+
+        Guild(Set<String> tags, Set<Desk> members, Desk head) {
+            size = tags.size() + (members.contains(head) ? 0 : 1);
+        }
+
+        @Override
+        public Promise<Integer> clear(Batch batch) {
+            return Promise.of(size);
+        }
+    }
+
     private final Client operator = world.client("south");
     private final Desk annsDesk = desk(operator, "ann", WEST);
     private final Desk bobsDesk = desk(operator, "bob", WEST);
@@ -103,6 +116,23 @@ class OnceTest extends ClientTestBase {
                         "promise",
                         () -> find("ann").wrap(client.<Long>newPromise().promise()))))
                 .hasSize(1);
+    }
+
+    @Test
+    void theOrderOfABlueprintsSetsDoesNotCountEither() {
+        Desk ann = client.await(find("ann"));
+        Desk bob = client.await(find("bob"));
+        Clearing first = client.await(found(List.of("a", "b"), List.of(ann, bob), ann));
+
+        assertThat(client.await(found(List.of("b", "a"), List.of(bob, ann), ann)))
+                .isEqualTo(first);
+        assertFails(() -> client.await(found(List.of("a", "c"), List.of(ann, bob), ann)), NOT_RUN, "KeyReused");
+        assertFails(() -> client.await(found(List.of("a", "b"), List.of(ann, bob), bob)), NOT_RUN, "KeyReused");
+    }
+
+    private Clearing found(List<String> tags, List<Desk> members, Desk head) {
+        Blueprint blueprint = Blueprint.of(Guild.class, new LinkedHashSet<>(tags), new LinkedHashSet<>(members), head);
+        return client.once("key", () -> client.create("guild", Clearing.class, blueprint));
     }
 
     @Test
