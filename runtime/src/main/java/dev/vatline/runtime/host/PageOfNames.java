@@ -20,10 +20,13 @@ record PageOfNames(String prefix, String after, int limit, Reach reach, int shar
 
     private static final Comparator<Directory.Entry> BY_NAME = Comparator.comparing(Directory.Entry::name, NAME_ORDER);
 
-    /** The share is about four standard deviations above the mean. */
+    /**
+     * A second round would see directory calls that were sent after the list. With this share, the chance that a shard has
+     * more names on the page is below 10^-15.
+     */
     static PageOfNames of(String prefix, String after, int limit, Reach reach, int shards) {
         double mean = (double) limit / shards;
-        return new PageOfNames(prefix, after, limit, reach, Math.min(limit, (int) (mean + 4 * Math.sqrt(mean)) + 4));
+        return new PageOfNames(prefix, after, limit, reach, Math.min(limit, (int) (mean + 8 * Math.sqrt(mean)) + 14));
     }
 
     PageOfNames wider() {

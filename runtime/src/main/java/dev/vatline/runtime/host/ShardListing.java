@@ -28,24 +28,28 @@ record ShardListing(
         List<Directory.Entry> found,
         List<Promise<List<Directory.Entry>>> awaited) {
     private static final int ROWS_READ_AT_ONCE = 1000;
+    private static final int MOST_AWAITED = 5000;
 
     static ShardListing start(String prefix, String after, int limit, Reach reach) {
         return new ShardListing(prefix, Optional.of(after), limit, reach, List.of(), List.of());
     }
 
     Promise<List<Directory.Entry>> finish(Shard shard) {
-        // The first read is enough, unless some rows are out of reach or turn out to be gone.
-        int rows = limit;
-        for (ShardListing listing = this; ; rows = ROWS_READ_AT_ONCE) {
-            if (!listing.awaited.stream().allMatch(Promise::isSettled)) {
-                return shard.waits().after(listing.awaited, null).goOnListing(listing);
-            }
-            List<Directory.Entry> entries = listing.entries();
-            if (entries.size() == limit || listing.after.isEmpty()) {
-                return Promise.of(entries);
-            }
-            listing = read(shard, listing.after.get(), rows, entries);
+        if (!awaited.stream().allMatch(Promise::isSettled)) {
+            return shard.waits().after(awaited, null).goOnListing(this);
         }
+        var listing = new ShardListing(prefix, after, limit, reach, entries(), List.of());
+        // A later turn would see later requests, so this one reads on as if all the names that must wait were gone.
+        for (int rows = limit;
+                listing.lacksNames() && listing.awaited.size() < MOST_AWAITED;
+                rows = ROWS_READ_AT_ONCE) {
+            listing = listing.read(shard, rows);
+        }
+        return listing.awaited.isEmpty() ? Promise.of(listing.entries()) : listing.finish(shard);
+    }
+
+    private boolean lacksNames() {
+        return found.size() < limit && after.isPresent();
     }
 
     private List<Directory.Entry> entries() {
@@ -56,7 +60,8 @@ record ShardListing(
                 .toList();
     }
 
-    private ShardListing read(Shard shard, String from, int rows, List<Directory.Entry> earlier) {
+    private ShardListing read(Shard shard, int rows) {
+        String from = after.orElseThrow();
         Table.Page<String, Shard.Listing> vats = page(shard.vats(), from, rows);
         Table.Page<String, ?> queues = page(shard.queues(), from, rows);
         Optional<String> last = Stream.<Table.Page<String, ?>>of(vats, queues)
@@ -68,13 +73,13 @@ record ShardListing(
                 .map(Table.Row::key)
                 .filter(name -> isWithin(name, last))
                 .forEach(waiting::add);
-        List<Directory.Entry> entries = new ArrayList<>(earlier);
+        List<Directory.Entry> entries = new ArrayList<>(found);
         for (Table.Row<String, Shard.Listing> row : vats.rows()) {
             if (isWithin(row.key(), last) && !waiting.contains(row.key())) {
-                if (shard.isBuilt(row.value().root())) {
-                    entries.add(shard.entry(row.key(), row.value()));
-                } else {
+                if (!shard.isBuilt(row.value().root())) {
                     waiting.add(row.key());
+                } else if (reach.covers(row.key(), row.value().program())) {
+                    entries.add(shard.entry(row.key(), row.value()));
                 }
             }
         }
@@ -83,8 +88,9 @@ record ShardListing(
                 last,
                 limit,
                 reach,
-                entries,
-                waiting.stream().map(shard::describe).toList());
+                entries.subList(0, Math.min(limit, entries.size())),
+                Stream.concat(awaited.stream(), waiting.stream().map(shard::describe))
+                        .toList());
     }
 
     private static boolean isWithin(String name, Optional<String> last) {

@@ -35,7 +35,7 @@ class PageOfNamesTest {
                 .toList();
 
         assertThat(page(all, 600, 1000)).isEqualTo(all.subList(0, 1000));
-        assertThat(rowsAsked).isLessThanOrEqualTo(600 * 11);
+        assertThat(rowsAsked).isLessThanOrEqualTo(600 * 25);
     }
 
     /** An entry's kernel stands for its shard here. */

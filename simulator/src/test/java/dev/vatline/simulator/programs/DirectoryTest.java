@@ -235,6 +235,18 @@ class DirectoryTest {
                 assertThat(client.await(client.lookup(name, Box.class).add(0))).isEqualTo(total));
     }
 
+    @Test
+    void aListOfNamesThatAreStillBeingEndedShowsNothingThatWasSentAfterIt() {
+        for (int i = 0; i < 90; i++) {
+            Blueprint blueprint = Blueprint.of(Counter.class, 1L, null).onKernel(i % 6);
+            var _ = client.create("gone-" + i, Box.class, blueprint);
+            var _ = client.end("gone-" + i);
+        }
+        Promise<List<Directory.Entry>> listed = client.list("", "", 1);
+        var _ = client.create("later", Box.class, Blueprint.of(Counter.class, 1L, null));
+        assertThat(client.await(listed)).isEmpty();
+    }
+
     private Object outcome(Promise<?> result) {
         try {
             return client.await(result) instanceof List<?> vats
