@@ -7,8 +7,8 @@ import java.util.Set;
 
 /** Reads a number as another kind, or refuses it if that would change it. */
 final class Numbers {
-    /** JSON has no numbers for these. */
-    private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
+    /** JSON has no numbers for the first three, and JavaScript writes a negative zero as 0. */
+    private static final Set<String> AS_TEXT = Set.of("NaN", "Infinity", "-Infinity", "-0");
 
     /** The digits of the largest number, with room for a sign, a point and an exponent. */
     private static final int LONGEST_TEXT_CHARS = 1300;
@@ -53,7 +53,7 @@ final class Numbers {
     }
 
     private static Number floating(ValueReader in) {
-        return in.token() == Token.TEXT && NOT_FINITE.contains(in.text()) ? Double.valueOf(in.text()) : number(in);
+        return in.token() == Token.TEXT && AS_TEXT.contains(in.text()) ? Double.valueOf(in.text()) : number(in);
     }
 
     /** A decimal such as 0.1 is the same as its nearest binary number if that is printed with the same digits. */
@@ -80,7 +80,7 @@ final class Numbers {
             case BigInteger whole -> new BigDecimal(whole);
             case Long whole -> BigDecimal.valueOf(whole);
             // JSON's -0.0 has no other form.
-            case Double zero when zero == 0 -> BigDecimal.ZERO;
+            case Double zero when zero == 0 -> BigDecimal.valueOf(0, 1);
             default -> throw ValueException.wrongType("expected an exact decimal, but got a floating-point number");
         };
     }

@@ -39,12 +39,12 @@ public record Sample(
         return of(new Random(seed * 0x9E37_79B9_7F4A_7C15L), 2);
     }
 
-    /** JavaScript's numbers have no scale and no negative zero in JSON. */
+    /** JavaScript's own package writes a negative zero as 0, before a node sees it. */
     Sample asInJavaScript() {
         return new Sample(
                 whole,
                 huge,
-                amount.stripTrailingZeros(),
+                amount,
                 wide + 0.0,
                 narrow + 0.0f,
                 text,

@@ -151,8 +151,7 @@ final class Writing {
     private void number(Number number) {
         double near = number.doubleValue();
         switch (number) {
-            case BigDecimal exact
-            when Double.isFinite(near) && BigDecimal.valueOf(near).compareTo(exact) == 0 -> out.writeNumber(near);
+            case BigDecimal exact when comesBackTheSame(exact, near) -> out.writeNumber(near);
             case BigDecimal exact -> out.writeString(exact.toString());
             case Double _, Float _ when Double.isFinite(near) -> out.writeNumber(number.toString());
             case Double _, Float _ ->
@@ -160,6 +159,16 @@ final class Writing {
             case Number _ when Math.abs(near) <= (double) SAFE_INTEGER -> out.writeNumber(number.longValue());
             default -> tagged("bigint").writeString(number.toString()).writeEndArray();
         }
+    }
+
+    /** JavaScript writes a number with no zero after its last decimal, and with an exponent only from 10^21. */
+    private static boolean comesBackTheSame(BigDecimal exact, double near) {
+        if (!Double.isFinite(near)) {
+            return false;
+        }
+        BigDecimal written = BigDecimal.valueOf(near).stripTrailingZeros();
+        int scale = Math.abs(near) < 1e21 ? Math.max(0, written.scale()) : written.scale();
+        return exact.compareTo(written) == 0 && exact.scale() == scale;
     }
 
     private void error(Failure failure) {
