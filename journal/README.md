@@ -55,6 +55,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Directory](directory.md) | Names, kept by ordinary durable objects |
 | [Errors in a turn](errors-in-turns.md) | An overflow that lost another vat's rows, metering the class path, and the host's settings |
 | [Parking](parking.md) | What waits behind a step with a bug, and the ways in which a failure went unseen |
+| [Ignored results](ignored-results.md) | How a failure reaches the operator when its caller never looks, and when it may be retried |
 | [Isolation](isolation.md) | Metering a program, stopping a call inside the JDK, and why forecasting its time failed |
 | [Static fields](static-fields.md) | Accepting comparators and lookup tables, and still sharing nothing changeable |
 | [Revocation](revocation.md) | What a node that is cut off does with a revoked token |

@@ -53,7 +53,7 @@ written as a lambda, like the simulator's own, would have silently answered "non
 | A step refused after its result had been let go | The same. |
 
 For the last two I considered reporting every promise that retires with a failure that no one was told of. That would also list each
-rejection of a waiter who has left, which is ordinary. One race remains by nature: a caller that lets go while the failure is on its way.
+rejection of a promise that was no call's result. [Ignored results](ignored-results.md) closes the races that this left.
 
 A vat whose sends are refused by a cut fails millions of them, with no message to keep. Equal failures without a message therefore share one row.
 

@@ -179,8 +179,11 @@ final class Binder {
             case Draft.Call call -> {
                 Held result = call.result();
                 long name = result == null ? Names.NONE : leases.fresh(Names.Kind.PROMISE);
-                acts.add(new Act.Send(targetOf(call).claim.kernelName, rename(call.message(), call.mentions()), name));
+                Held target = targetOf(call);
+                use(target);
+                acts.add(new Act.Send(target.claim.kernelName, rename(call.message(), call.mentions()), name));
                 if (result != null && !result.isUnkept()) {
+                    result.claim.look = Held.Look.UNSEEN;
                     keep(result, name, acts);
                 } else if (result != null) {
                     result.claim.kernelName = name; // Not kept: only the rest of this request can mention it.
@@ -241,19 +244,27 @@ final class Binder {
 
     private static long share(Held held) {
         held.shared = true;
+        use(held);
         return held.claim.kernelName;
+    }
+
+    /** A result's failure goes on with whatever uses it. */
+    private static void use(Held held) {
+        if (held.claim.look == Held.Look.UNSEEN) {
+            held.claim.endUnseen(Held.Look.NEEDLESS);
+        }
     }
 
     private void refuse(Draft draft, Outcome.Failure failure) {
         if (draft.caller.refusal == null) {
             draft.caller.refusal = failure;
         }
-        boolean observed = false;
+
         for (Draft.Step step : draft.steps) {
             if (step instanceof Draft.Call call && call.result() != null) {
                 holdings.unbind(call.result());
                 call.result().settle(failure);
-                observed = true;
+
             } else if (step instanceof Draft.AwaitRoom room) {
                 holdings.unbind(room.promise());
             } else if (step instanceof Draft.MakePromise(Held promise, Held resolver)) {
@@ -265,8 +276,6 @@ final class Binder {
             }
         }
         draft.breakResults(failure);
-        if (!observed) {
-            LOG.warn("A request was refused: {}: {}", failure.type(), failure.message());
-        }
+        LOG.warn("A request was refused: {}: {}", failure.type(), failure.message());
     }
 }

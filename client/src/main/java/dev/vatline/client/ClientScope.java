@@ -81,7 +81,15 @@ final class ClientScope implements Scope {
 
     @Override
     public @Nullable Outcome outcome(Handle promise) {
-        return own(promise).outcome();
+        Held held = own(promise);
+        Outcome outcome = held.outcome();
+        if (!(outcome instanceof Outcome.Failure failure)) {
+            return outcome;
+        }
+        if (held.claim.endUnseen(Held.Look.SEEN)) {
+            intake.submit(new Work.Seen(held));
+        }
+        return held.claim.look == Held.Look.ABANDONED ? failure.asUnknown() : failure;
     }
 
     @Override

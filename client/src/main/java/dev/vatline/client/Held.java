@@ -17,6 +17,17 @@ import org.jspecify.annotations.Nullable;
  * lease or for another thread. The loop <em>binds</em> it to the kernel's name when it numbers the request.
  */
 final class Held implements Handle {
+    /** What the kernel must hear of a call's result, so that a failure reaches either the program or the operator. */
+    enum Look {
+        /** It has succeeded or has been used, or it is no result. */
+        NEEDLESS,
+        UNSEEN,
+        /** The program has looked at its failure. */
+        SEEN,
+        /** It was given back unseen, so an operator may send its call again. */
+        ABANDONED
+    }
+
     /** What the kernel counts for one handle. It outlives the handle, to be given back. The loop owns it. */
     static final class Claim extends WeakReference<Held> {
         /** {@link Names#NONE} while the handle is not bound. */
@@ -36,8 +47,17 @@ final class Held implements Handle {
         @Nullable
         Held pin;
 
+        volatile Look look = Look.NEEDLESS;
+
         private Claim(Held held, @Nullable ReferenceQueue<Held> unreachable) {
             super(held, unreachable);
+        }
+
+        /** Returns whether it was unseen until now. Any thread can call it. */
+        synchronized boolean endUnseen(Look next) {
+            boolean wasUnseen = look == Look.UNSEEN;
+            look = wasUnseen ? next : look;
+            return wasUnseen;
         }
     }
 

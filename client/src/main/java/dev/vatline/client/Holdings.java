@@ -39,6 +39,7 @@ final class Holdings {
     private final AtomicLong aliases = new AtomicLong();
     private final ArrayDeque<Debt> debts = new ArrayDeque<>();
     private int fewestClaims;
+    private boolean owesLooks;
 
     /** @param collecting whether the garbage collector releases handles */
     Holdings(Scope scope, boolean collecting, RandomGenerator random) {
@@ -85,11 +86,38 @@ final class Holdings {
     /** Gives the name back. The handle stays usable if it can be bound again. */
     void retire(Held.Claim claim) {
         if (claim.times > 0) {
-            debts.add(new Debt(new Act.Release(claim.kernelName, claim.times), claim.request));
+            boolean isUnseen = claim.endUnseen(Held.Look.ABANDONED);
+            owesLooks |= claim.look != Held.Look.NEEDLESS;
+            debts.add(new Debt(new Act.Release(claim.kernelName, claim.times, isUnseen), claim.request));
         }
         claims.remove(claim.kernelName, claim);
         claim.times = 0;
         claim.kernelName = Names.NONE;
+    }
+
+    /** Gives back a settled result that nobody else can know. A failure stays until the program has looked. */
+    void retireIfDone(Held result) {
+        if (!result.shared && result.claim.look != Held.Look.UNSEEN) {
+            retire(result.claim);
+        }
+    }
+
+    /** Gives back each result of which the kernel must hear whether the program looked. The unsettled ones fail. */
+    void retireResults(Outcome.Failure reason) {
+        for (Held.Claim claim : claims.values()) {
+            if (claim.look != Held.Look.NEEDLESS) {
+                retire(claim);
+                Held held = claim.get();
+                if (held != null) {
+                    held.settle(reason);
+                }
+            }
+        }
+    }
+
+    /** Whether a release that has yet to be taken says if the program looked at a result. */
+    boolean owesLooks() {
+        return owesLooks;
     }
 
     /** Gives up a handle for good, and the copies that its outcome brought. */
@@ -151,6 +179,7 @@ final class Holdings {
                 debts.add(debt);
             }
         }
+        owesLooks &= !debts.isEmpty();
         return releases;
     }
 

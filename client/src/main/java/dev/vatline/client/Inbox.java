@@ -14,15 +14,17 @@ final class Inbox {
     private final Exports exports;
     private final Deliveries deliveries;
     private final Previews previews;
+    private final IgnoredFailures ignored;
     private final List<Event.Told> following = new ArrayList<>();
     private final List<Event> first = new ArrayList<>(1);
     private int awaited;
 
-    Inbox(Holdings holdings, Exports exports, Deliveries deliveries, Previews previews) {
+    Inbox(Holdings holdings, Exports exports, Deliveries deliveries, Previews previews, IgnoredFailures ignored) {
         this.previews = previews;
         this.holdings = holdings;
         this.exports = exports;
         this.deliveries = deliveries;
+        this.ignored = ignored;
     }
 
     void told(Event.Told told) {
@@ -103,11 +105,14 @@ final class Inbox {
         Outcome outcome = told.outcome();
         promise.claim.request = 0; // The kernel has it, even if it is pacing this client by holding back "saved".
         promise.inside = inside;
+        if (outcome instanceof Outcome.Failure) {
+            ignored.watch(promise.claim);
+        } else {
+            promise.claim.look = Held.Look.NEEDLESS;
+        }
         promise.settle(outcome);
         promise.shared |= told.isThroughOthers();
-        if (!promise.shared) {
-            holdings.retire(promise.claim);
-        }
+        holdings.retireIfDone(promise);
     }
 
     /** An event's references were counted already if it was previewed. */

@@ -102,6 +102,11 @@ public final class Relay {
         later(session.scope.own(promise).whenSettled(), task);
     }
 
+    /** A promise's outcome. Unlike asking the {@link #scope}, this does not count as a look at its failure. */
+    public @Nullable Outcome peek(Handle promise) {
+        return session.scope.own(promise).outcome();
+    }
+
     /** Whether more may be sent. If not, the task runs once more may. */
     public boolean hasRoom(Runnable task) {
         CompletableFuture<Void> room = session.scope.intake.room();

@@ -72,8 +72,9 @@ final class Session implements Line.Owner {
         scope = new ClientScope(intake, environment.threads(), environment.random());
         deliveries = new Deliveries(scope, environment.threads().objects());
         binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake);
-        inbox = new Inbox(scope.holdings, scope.exports, deliveries, previews);
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
+        inbox = new Inbox(
+                scope.holdings, scope.exports, deliveries, previews, new IgnoredFailures(environment, ticker::wake));
         route = new Route(options, environment.random());
         line = new Line(environment, options, route, this);
     }
@@ -131,7 +132,7 @@ final class Session implements Line.Owner {
             switch (work) {
                 case Draft draft -> draft.breakResults(reason.asNotRun());
                 case Work.Barrier barrier -> pass(barrier, reason);
-                case Work.Release _, Work.Drop _ -> {}
+                case Work.Release _, Work.Drop _, Work.Seen _ -> {}
             }
         }
         unbound.clear();
@@ -246,6 +247,7 @@ final class Session implements Line.Owner {
     }
 
     private void tick() {
+        scope.holdings.collect();
         boolean mayDoze = attached && line.isSure() && scope.holdings.debtCount() == 0 && !receipts.isOwed(true);
         if (ticker.again(mayDoze)) {
             line.ping();
@@ -257,7 +259,7 @@ final class Session implements Line.Owner {
         if (mayChooseAgain() && ++ticksUnattached >= ticksToChooseAgain) {
             chooseAgain();
         }
-        scope.holdings.collect();
+
         flush(true);
     }
 
@@ -301,6 +303,7 @@ final class Session implements Line.Owner {
             }
             case Work.Release(Held held) -> scope.holdings.release(held);
             case Work.Drop(Held held) -> scope.holdings.drop(held);
+            case Work.Seen(Held held) -> scope.holdings.retireIfDone(held);
             case Work.Barrier barrier -> outbox.whenSaved(failure -> pass(barrier, failure));
         }
         return true;
@@ -322,6 +325,11 @@ final class Session implements Line.Owner {
         }
         if (!leaving && (due || scope.holdings.debtCount() >= LAZY_RELEASES)) {
             release();
+        } else if (isOwedLeave() && outbox.isEmpty()) {
+            scope.holdings.retireResults(Failures.CLOSED);
+            if (scope.holdings.owesLooks()) {
+                release();
+            }
         }
         boolean mayRequest = previews.allowsRequests();
         while ((mayRequest && outbox.hasUnsent()) || (!holdsEvents && receipts.isOwed(due))) {

@@ -47,7 +47,8 @@ final class Waits {
     }
 
     <T extends @Nullable Object> CompletableFuture<T> future(Promise<T> promise) {
-        return forProgram(whenSettled(promise), promise::get);
+        // The look counts from when it settles, since the client may close before the callback runs.
+        return forProgram(whenSettled(promise).thenRun(promise::isSettled), promise::get);
     }
 
     CompletableFuture<Void> whenSaved() {

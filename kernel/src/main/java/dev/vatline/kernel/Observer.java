@@ -29,4 +29,7 @@ public interface Observer {
     }
 
     default void turnEnded(Delivery delivery, Outcome outcome) {}
+
+    /** Follows {@link #turnEnded}, for each attempt that leaves a turn parked. */
+    default void turnParked(Delivery delivery, Outcome.Failure why) {}
 }

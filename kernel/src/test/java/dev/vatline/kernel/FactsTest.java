@@ -122,7 +122,8 @@ class FactsTest {
 
         assertThat(one(0, Range.row(Space.ENTRIES, session, broken), Fact.Holding.class))
                 .returns(true, Fact.Holding::isKept)
-                .returns(false, Fact.Holding::hasPlace)
+                .as("an unseen failure keeps its place")
+                .returns(true, Fact.Holding::hasPlace)
                 .returns("NotCallable: " + Errors.notCallable().message(), Fact.Holding::failure);
         assertThat(edges(0, Space.ENTRIES)).contains(List.of(boxed, bob), List.of(same, bob), List.of(0L, boxed));
     }

@@ -87,7 +87,8 @@ class FormatsTest {
                 new Frame.Splice(OBJECT, TICKET, Frame.Splice.UNTIL_CLOSED),
                 new Frame.Resolve(RESOLVER, new Resolution.Onward(PROMISE, 16, POSITION)),
                 new Frame.Resolve(RESOLVER, new Answer(new Outcome.Reference(OBJECT), List.of(OF_OBJECT), VIA)),
-                new Frame.Credit(CHARGE, true));
+                new Frame.Credit(CHARGE, true),
+                new Frame.Unseen(PROMISE, true, VIA));
     }
 
     @ParameterizedTest
@@ -117,7 +118,8 @@ class FormatsTest {
                         tuple("SPLICE", OBJECT, 0L, 0L, 0),
                         tuple("RESOLVE", RESOLVER, 0L, 0L, 2),
                         tuple("RESOLVE", RESOLVER, 0L, 0L, 2),
-                        tuple("CREDIT", 0L, 0L, 0L, 0));
+                        tuple("CREDIT", 0L, 0L, 0L, 0),
+                        tuple("CLOSE", PROMISE, 0L, 0L, 0));
     }
 
     @Test

@@ -92,8 +92,16 @@ public sealed interface Act {
      */
     record Keep(long name) implements OfClient {}
 
-    /** Subtracts from the times that the client holds a name. */
-    record Release(long name, int times) implements OfClient {}
+    /**
+     * Subtracts from the times that the client holds a name.
+     *
+     * @param isUnseen whether it is a result that the program never looked at, so that a failure must be listed
+     */
+    record Release(long name, int times, boolean isUnseen) implements OfClient {
+        public Release(long name, int times) {
+            this(name, times, false);
+        }
+    }
 
     /** Ends the client's turn for a call that was delivered to it. Until then, the call can be delivered again. */
     record Answer(long call, Outcome outcome) implements OfClient {}

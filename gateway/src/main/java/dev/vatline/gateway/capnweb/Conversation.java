@@ -120,11 +120,6 @@ final class Conversation {
         }
     }
 
-    /** After {@link #close}, runs a task once it has no more use for its client session. */
-    void whenDone(Runnable task) {
-        slots.unseen.whenIdle(task);
-    }
-
     private void moved() {
         stuckSeconds = 0;
         if (!isScheduled) {

@@ -89,7 +89,7 @@ final class Reading {
             return null;
         }
         slot.uses++;
-        slot.isUnseen = false;
+        slots.see(slot);
         mentioned.add(slot);
         return new Slot.Path(slot, steps);
     }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * does not await, so when memory runs out the results that hold no reference are forgotten, the longest unused first.
  */
 final class Slots {
-    final UnseenFailures unseen;
 
     private final Relay relay;
     private final Loop loop;
@@ -46,7 +45,6 @@ final class Slots {
         this.loop = loop;
         this.share = share;
         this.changed = changed;
-        unseen = new UnseenFailures(relay, loop);
     }
 
     Slot make() {
@@ -143,9 +141,17 @@ final class Slots {
         }
     }
 
+    /** Notes that JavaScript has asked for a result or used it, so that its failure is not for the operator. */
+    void see(Slot slot) {
+        slot.isUnseen = false;
+        if (slot.broken != null) {
+            var _ = relay.scope().outcome(slot.broken);
+        }
+    }
+
     /** Keeps a slot until it has been {@linkplain #shown shown}. False if it is being kept for that already. */
     boolean pull(Slot slot) {
-        slot.isUnseen = false;
+        see(slot);
         boolean isNew = pulled.add(slot);
         if (isNew) {
             slot.uses++;
@@ -192,10 +198,13 @@ final class Slots {
     }
 
     private void settled(Slot slot, Handle result) {
-        Outcome outcome = Objects.requireNonNull(relay.scope().outcome(result));
+        Outcome outcome = Objects.requireNonNull(relay.peek(result));
         int references = outcome.references().length;
         if (outcome instanceof Outcome.Failure failure) {
-            relay.drop(result);
+            slot.broken = result;
+            if (!slot.isUnseen) {
+                see(slot);
+            }
             fail(slot, Outcomes.toFailure(failure));
         } else if (references == 0 && outcome instanceof Outcome.Data(Value value)) {
             relay.drop(result);
@@ -211,12 +220,22 @@ final class Slots {
     private List<Slot> held(Slot slot) {
         Slot.State state = slot.state;
         switch (state) {
-            case Slot.Holding(Handle handle) when slot.isUnseen -> unseen.watch(handle);
             case Slot.Holding(Handle handle) -> relay.drop(handle);
-            case Slot.Failed(Failure failure) when slot.isUnseen -> unseen.report(failure);
+            case Slot.Failed(Failure failure) when slot.isUnseen && slot.broken == null -> listUnsent(failure);
             default -> {}
         }
         return state instanceof Slot.Written written ? written.mentioned() : List.of();
+    }
+
+    /** The cluster never heard of this call, so it is given a one-way call that fails in the same way. */
+    private void listUnsent(Failure failure) {
+        Handle broken = relay.scope().broken(Outcomes.rejection(failure, Problems.ORIGIN));
+        try {
+            relay.scope().tell(broken, Value.EMPTY);
+        } catch (Failure _) {
+            // The session has ended, and JavaScript is told that.
+        }
+        relay.drop(broken);
     }
 
     private void charge(Slot slot, long bytes) {

@@ -191,7 +191,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         isOver = true;
         unread.clear();
         conversation().close();
-        conversation().whenDone(Objects.requireNonNull(relay)::close);
+        Objects.requireNonNull(relay).close();
     }
 
     /** On the whole second, so that one wake-up serves every socket. */

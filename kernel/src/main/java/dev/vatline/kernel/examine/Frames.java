@@ -40,6 +40,8 @@ public final class Frames {
                         Fact.Resting.Kind.ANSWER, answer.holder(), answer.ticket(), Names.NONE, names(answer.answer()));
             case Frame.Close close ->
                 site.other(Fact.Resting.Kind.CLOSE, close.target(), Names.NONE, close.ticket(), LongStream.empty());
+            case Frame.Unseen unseen ->
+                site.other(Fact.Resting.Kind.CLOSE, unseen.target(), Names.NONE, Names.NONE, LongStream.empty());
             case Frame.Splice splice ->
                 site.other(Fact.Resting.Kind.SPLICE, splice.target(), Names.NONE, Names.NONE, LongStream.empty());
             case Frame.Resolve resolve ->

@@ -13,6 +13,7 @@ public sealed interface Frame
                 Frame.Splice,
                 Frame.Resolve,
                 Frame.Credit,
+                Frame.Unseen,
                 Frame.Stranded,
                 Frame.Renew {
     /** Adds to the count at the target's home, or subtracts. With no change, it only shrinks a fence. */
@@ -71,6 +72,14 @@ public sealed interface Frame
     /** Tells a source that a call which was charged to it has been delivered or rejected, and whether to wait. */
     record Credit(Charge charge, boolean isBehind) implements Frame {}
 
+    /**
+     * Says that a call's maker has let its result go without a look. It follows the result to wherever the answer is or
+     * will be, and has a failure listed there.
+     *
+     * @param mayRetry whether it is certain that nobody has acted on the failure
+     */
+    record Unseen(long target, boolean mayRetry, long[] via) implements Frame {}
+
     /** Tells a frame's sender that it followed a lost one, so that its position must stay in fences. */
     record Stranded(long position) implements Frame {}
 
@@ -102,6 +111,8 @@ public sealed interface Frame
                 charge.write(out.tag(7));
                 out.flag(isBehind);
             }
+            case Unseen unseen ->
+                out.tag(8).name(unseen.target).flag(unseen.mayRetry).names(unseen.via);
         }
     }
 
@@ -116,6 +127,7 @@ public sealed interface Frame
             case 5 -> new Splice(in.name(), in.name(), in.amount());
             case 6 -> new Resolve(in.name(), Resolution.read(in));
             case 7 -> new Credit(Charge.read(in), in.flag());
+            case 8 -> new Unseen(in.name(), in.flag(), in.names());
             case 16 -> new Stranded(in.name());
             case 17 -> new Renew(in.name());
             default -> throw Decoder.unknown("frame", tag);

@@ -27,6 +27,15 @@ public final class Entry {
         }
     }
 
+    /** Whether a failure of the promise would be lost if its maker let it go now. See {@link UnseenResults}. */
+    enum Attention {
+        /** It has been used or looked at, or somebody else made it. */
+        NONE,
+        /** It was made with a resolver and has not been used. It may yet prove to be a step's result. */
+        UNUSED,
+        OWED
+    }
+
     final Handle handle;
 
     /** How many saved values, continuations and settled entries of the holder name it. */
@@ -66,6 +75,8 @@ public final class Entry {
     /** Whether its value may lead back to it, through other settled promises. */
     boolean mayLoop;
 
+    Attention attention = Attention.NONE;
+
     private Roster<Waiter> waiters = new Roster<>();
 
     Entry(Handle handle) {
@@ -79,6 +90,16 @@ public final class Entry {
     /** Whether it has settled to an object by way of promises that other vats may hold. */
     public boolean isThroughOthers() {
         return outcome instanceof Outcome.Reference && via.length > (Via.contains(via, handle.name) ? 1 : 0);
+    }
+
+    /** Whether it has failed, and its holder has yet to look. */
+    public boolean isUnseenFailure() {
+        return outcome != null && attention == Attention.OWED;
+    }
+
+    /** Whether more than one thing of its holder's mentions it. */
+    public boolean hasSeveralMentions() {
+        return mentions > 1;
     }
 
     public Roster<Waiter> waiters() {
@@ -141,6 +162,9 @@ public final class Entry {
                     .optional(outcome, Outcome::write);
             out.names(via).number(lastDirectCall).flag(mayLoop).number(isUnresolved() ? sinceMillis : 0);
             waiters.write(out, Waiter::write);
+            if (attention != Attention.NONE) {
+                out.choice(attention);
+            }
         }
     }
 
@@ -163,6 +187,7 @@ public final class Entry {
             entry.mayLoop = in.flag();
             entry.sinceMillis = in.number();
             entry.waiters = Roster.read(in, Waiter::read);
+            entry.attention = in.remaining() > 0 ? in.choice(Attention.values()) : Attention.NONE;
         }
         return entry;
     }

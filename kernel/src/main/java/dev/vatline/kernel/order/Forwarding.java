@@ -32,6 +32,7 @@ public final class Forwarding {
     private final Places places;
     private final Replies replies;
     private final Relay relay;
+    private final UnseenResults unseen;
 
     public Forwarding(
             Store store,
@@ -43,7 +44,8 @@ public final class Forwarding {
             Packing packing,
             Places places,
             Replies replies,
-            Relay relay) {
+            Relay relay,
+            UnseenResults unseen) {
         this.store = store;
         this.agenda = agenda;
         this.alarms = alarms;
@@ -54,6 +56,7 @@ public final class Forwarding {
         this.places = places;
         this.replies = replies;
         this.relay = relay;
+        this.unseen = unseen;
     }
 
     /** Does one step of an agenda's task. Watchers go last, so that their answers follow every call that was held. */
@@ -120,6 +123,13 @@ public final class Forwarding {
         places.tend(close.target(), place);
     }
 
+    /** One stands for all who give up on a promise that stays unresolved, so they do not pile up in it. */
+    void unseen(Frame.Unseen frame, Place place) {
+        if (!places.holdsUnseen(frame.target(), place)) {
+            enqueue(frame.target(), place, frame);
+        }
+    }
+
     /** While a resolved place is draining, each arrival pushes one frame out, so that a stream cannot outrun it. */
     private void enqueue(long promise, Place place, Frame frame) {
         if (place.isResolved() && place.held.isEmpty()) {
@@ -136,6 +146,8 @@ public final class Forwarding {
     private void forward(long promise, Place place, Frame frame) {
         if (frame instanceof Call call) {
             forward(place, call, pass(promise, place, call.via()));
+        } else if (frame instanceof Frame.Unseen letGo) {
+            unseen.follow(letGo, place, pass(promise, place, letGo.via()));
         } else if (frame instanceof Frame.Close close) {
             long[] via = pass(promise, place, close.via());
             Handle next = place.forwarder;

@@ -28,12 +28,14 @@ public final class Packing {
     private final Handles handles;
     private final CLists clists;
     private final Transit transit;
+    private final UnseenResults unseen;
 
-    public Packing(Store store, Handles handles, CLists clists, Transit transit) {
+    public Packing(Store store, Handles handles, CLists clists, Transit transit, UnseenResults unseen) {
         this.store = store;
         this.handles = handles;
         this.clists = clists;
         this.transit = transit;
+        this.unseen = unseen;
     }
 
     Known follow(long holder, Outcome outcome) {
@@ -41,6 +43,7 @@ public final class Packing {
             return new Known(outcome, Via.NONE);
         }
         Entry entry = clists.use(holder, name);
+        unseen.see(entry);
         Outcome.Failure cut = cutOf(holder, entry);
         if (cut != null) {
             return new Known(cut.asRan(), Via.NONE);
@@ -134,6 +137,7 @@ public final class Packing {
         /** A broken reference goes as a new, broken promise, so the recipient's own grip on the object is unharmed. */
         private long enter(long name) {
             Entry entry = clists.use(holder, name);
+            unseen.see(entry);
             Outcome.Failure cut = cutOf(holder, entry);
             if (cut == null) {
                 pending.add(entry);

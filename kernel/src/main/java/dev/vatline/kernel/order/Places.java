@@ -33,6 +33,7 @@ public final class Places {
     private final CLists clists;
     private final Transit transit;
     private final Adoption adoption;
+    private final FailureList failures;
     private final Table<Place> places;
 
     public Places(
@@ -42,7 +43,8 @@ public final class Places {
             Handles handles,
             CLists clists,
             Transit transit,
-            Adoption adoption) {
+            Adoption adoption,
+            FailureList failures) {
         this.store = store;
         this.agenda = agenda;
         this.alarms = alarms;
@@ -50,6 +52,7 @@ public final class Places {
         this.clists = clists;
         this.transit = transit;
         this.adoption = adoption;
+        this.failures = failures;
         places = store.table(Space.PLACES, Place::write, Place::read);
         held = new Queues<>(store.table(Space.HELD, Frame::write, Frame::read));
         watchers = new Rosters<>(store, Space.WATCHERS, Watcher::ticket, Watcher::write, Watcher::read);
@@ -66,6 +69,11 @@ public final class Places {
     void hold(long promise, Place place, Frame frame) {
         place.heldBytes += sizeBytes(frame);
         held.push(promise, place.held, frame);
+    }
+
+    /** Whether the last frame that it holds would list its failure already. */
+    boolean holdsUnseen(long promise, Place place) {
+        return !place.held.isEmpty() && held.get(promise, place.held.tail() - 1) instanceof Frame.Unseen;
     }
 
     Frame takeHeld(long promise, Place place) {
@@ -89,7 +97,7 @@ public final class Places {
         return true;
     }
 
-    boolean isResolved(long promise) {
+    public boolean isResolved(long promise) {
         Place place = places.peek(promise, 0);
         return place != null && place.isResolved();
     }
@@ -195,6 +203,8 @@ public final class Places {
             places.remove(promise, 0);
             if (place.forwarder != null) {
                 handles.drop(place.forwarder);
+            } else if (place.value instanceof Outcome.Failure) {
+                failures.dropUndoneCall(promise);
             } else if (place.value != null) {
                 clists.unmention(promise, place.value.references());
             }

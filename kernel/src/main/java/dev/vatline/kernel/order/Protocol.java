@@ -8,8 +8,6 @@ import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
-import dev.vatline.wire.Outcome;
-import java.util.function.Consumer;
 
 /** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */
 public final class Protocol {
@@ -20,6 +18,7 @@ public final class Protocol {
     public final CLists clists;
     public final Transit transit;
     final Packing packing;
+    public final UnseenResults unseen;
     public final Shortening shortening;
     public final Adoption adoption;
     public final Retirement retirement;
@@ -32,14 +31,8 @@ public final class Protocol {
     public final Router router;
     public final Repairing repairing;
 
-    /** {@code unobserved} gets each rejection that nobody is waiting for. */
     public Protocol(
-            Store store,
-            Settings settings,
-            Agenda agenda,
-            Alarms alarms,
-            Mailboxes mailboxes,
-            Consumer<Outcome.Failure> unobserved) {
+            Store store, Settings settings, Agenda agenda, Alarms alarms, Mailboxes mailboxes, FailureList failures) {
         Seams seams = new Seams(store, agenda);
         abandonments = new Abandonments(store);
         Gate gate = new Gate(store, agenda, seams, abandonments);
@@ -48,17 +41,18 @@ public final class Protocol {
         handles = new Handles(store, links, abandonments, exports);
         clists = new CLists(store, handles);
         transit = new Transit(store, handles);
-        packing = new Packing(store, handles, clists, transit);
-        shortening = new Shortening(handles, clists, transit, mailboxes);
+        unseen = new UnseenResults(handles, failures);
+        packing = new Packing(store, handles, clists, transit, unseen);
+        shortening = new Shortening(handles, clists, transit, mailboxes, unseen);
         Loops loops = new Loops(clists);
         adoption = new Adoption(store, handles, clists, transit, shortening, loops);
-        retirement = new Retirement(store, agenda, links, handles, clists, shortening, loops);
-        places = new Places(store, agenda, alarms, handles, clists, transit, adoption);
-        replies = new Replies(store, links, handles, clists, transit, packing, places, unobserved);
+        retirement = new Retirement(store, agenda, links, handles, clists, shortening, loops, unseen);
+        places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures);
+        replies = new Replies(store, links, handles, clists, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
         Relay relay = new Relay(
                 store, links, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
-        forwarding = new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay);
+        forwarding = new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay, unseen);
         sending = new Sending(store.kernel(), this, relay);
         lostFrames = new LostFrames(links, transit, places, replies);
         router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);

@@ -15,7 +15,6 @@ import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.Outcome;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +27,8 @@ public final class Replies {
     private final Transit transit;
     private final Packing packing;
     private final Places places;
-    private final Consumer<Outcome.Failure> unobserved;
+    private final FailureList failures;
 
-    /** {@code unobserved} gets each failure that nobody is waiting for. */
     public Replies(
             Store store,
             Links links,
@@ -39,7 +37,7 @@ public final class Replies {
             Transit transit,
             Packing packing,
             Places places,
-            Consumer<Outcome.Failure> unobserved) {
+            FailureList failures) {
         this.store = store;
         this.links = links;
         this.handles = handles;
@@ -47,7 +45,7 @@ public final class Replies {
         this.transit = transit;
         this.packing = packing;
         this.places = places;
-        this.unobserved = unobserved;
+        this.failures = failures;
     }
 
     /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. */
@@ -77,7 +75,7 @@ public final class Replies {
     public void fail(Reply reply, Outcome.Failure failure) {
         Reply wanted = stillWanted(reply);
         if (wanted.equals(Reply.NONE)) {
-            unobserved.accept(failure);
+            failures.add(failure);
         }
         if (wanted.watcher() != null) {
             answer(wanted.watcher(), _ -> Answer.of(failure));
@@ -124,7 +122,7 @@ public final class Replies {
         }
         transit.discard(resolved.answer().copies());
         if (resolved.answer().outcome() instanceof Outcome.Failure failure) {
-            unobserved.accept(failure);
+            failures.add(failure);
         }
         return true;
     }

@@ -33,6 +33,7 @@ public final class Retirement {
     private final CLists clists;
     private final Shortening shortening;
     private final Loops loops;
+    private final UnseenResults unseen;
     private final Table<Span> spans;
     private final Queues<Lingerer> lingerers;
 
@@ -43,7 +44,8 @@ public final class Retirement {
             Handles handles,
             CLists clists,
             Shortening shortening,
-            Loops loops) {
+            Loops loops,
+            UnseenResults unseen) {
         this.self = store.kernel();
         this.agenda = agenda;
         this.links = links;
@@ -51,6 +53,7 @@ public final class Retirement {
         this.clists = clists;
         this.shortening = shortening;
         this.loops = loops;
+        this.unseen = unseen;
         spans = store.table(Space.LINGERING_SPANS, Span::write, Span::read);
         lingerers = new Queues<>(store.table(
                 Space.LINGERING,
@@ -76,6 +79,8 @@ public final class Retirement {
     /** Removes an entry of a vat that will never send again, whatever mentions it. */
     public void abandon(long vat, long name) {
         Entry entry = Objects.requireNonNull(clists.edit(vat, name));
+        // A client may have seen the outcome, and ended before it could say so.
+        unseen.letGo(entry, entry.isUnresolved());
         retire(vat, entry, false);
     }
 
@@ -109,6 +114,7 @@ public final class Retirement {
     }
 
     private void retire(long holder, Entry entry, boolean mayLinger) {
+        unseen.letGo(entry, true);
         Handle handle = entry.handle;
         if (entry.isUnresolved()) {
             if (mayLinger && entry.isShared && entry.calls > 0) {

@@ -121,6 +121,7 @@ public final class Router {
             case Frame.Close close
             when Names.isPromise(close.target()) -> atPlace(close.target(), place -> forwarding.close(close, place));
             case Frame.Close close -> seams.close(close);
+            case Frame.Unseen unseen -> atPlace(unseen.target(), place -> forwarding.unseen(unseen, place));
             case Frame.Splice _, Frame.Renew _ -> {}
             case Frame.Stranded(long position) -> abandonments.strand(Position.sender(envelope.position()), position);
             case null -> {}

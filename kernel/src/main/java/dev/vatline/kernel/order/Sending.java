@@ -46,6 +46,7 @@ public final class Sending {
     private final CLists clists;
     private final Transit transit;
     private final Packing packing;
+    private final UnseenResults unseen;
     private final Shortening shortening;
     private final Places places;
     private final Replies replies;
@@ -59,6 +60,7 @@ public final class Sending {
         this.clists = protocol.clists;
         this.transit = protocol.transit;
         this.packing = protocol.packing;
+        this.unseen = protocol.unseen;
         this.shortening = protocol.shortening;
         this.places = protocol.places;
         this.replies = protocol.replies;
@@ -73,7 +75,7 @@ public final class Sending {
     }
 
     public void makePromise(long vat, long promise, long resolver) {
-        makePlace(vat, promise, resolver);
+        makePlace(vat, promise, resolver).attention = Entry.Attention.UNUSED;
         exports.addResolver(resolver, promise);
         clists.use(vat, resolver);
     }
@@ -88,6 +90,7 @@ public final class Sending {
     public void send(Actor actor, long target, List<Value> messages, Result result) {
         long vat = actor.vat();
         Entry entry = clists.use(vat, target);
+        unseen.see(entry);
         Outcome known = entry.outcome == null ? new Outcome.Reference(target) : entry.outcome;
         if (!(known instanceof Outcome.Reference(long name))) {
             refuse(vat, result, known instanceof Outcome.Failure failure ? failure.asNotRun() : Errors.notCallable());
@@ -196,9 +199,9 @@ public final class Sending {
         return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge);
     }
 
-    private void makePlace(long vat, long promise, long cause) {
+    private Entry makePlace(long vat, long promise, long cause) {
         places.watchers.add(places.add(promise, false, Lineage.NONE, cause).watchers, Watcher.of(self, vat, promise));
-        addResult(vat, new Handle(promise, self, Fence.NONE, 1));
+        return addResult(vat, new Handle(promise, self, Fence.NONE, 1));
     }
 
     private long post(long vat, Relay.Draft draft, Result result, long promise, long place) {
@@ -208,7 +211,8 @@ public final class Sending {
         } else if (place == Names.NONE) {
             addResult(vat, new Handle(promise, self, Fence.NONE, 0));
         } else {
-            addResult(vat, new Handle(promise, draft.through().home, Fence.of(position), 1));
+            addResult(vat, new Handle(promise, draft.through().home, Fence.of(position), 1)).attention =
+                    Entry.Attention.OWED;
         }
         return position;
     }
@@ -223,13 +227,15 @@ public final class Sending {
     }
 
     private void addBroken(long vat, long promise, Outcome.Failure failure) {
-        addResult(vat, new Handle(promise, self, Fence.NONE, 0));
+        addResult(vat, new Handle(promise, self, Fence.NONE, 0)).attention = Entry.Attention.OWED;
         shortening.settle(vat, promise, failure, Via.NONE, true);
     }
 
     /** A promise that a vat made is its own ticket. */
-    private void addResult(long vat, Handle handle) {
-        clists.add(vat, handle).ticket = handle.name;
+    private Entry addResult(long vat, Handle handle) {
+        Entry entry = clists.add(vat, handle);
+        entry.ticket = handle.name;
+        return entry;
     }
 
     private Steps pack(long vat, List<Value> messages, Carrier carrier) {

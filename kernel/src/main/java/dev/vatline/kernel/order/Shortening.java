@@ -15,12 +15,14 @@ public final class Shortening {
     private final CLists clists;
     private final Transit transit;
     private final Mailboxes mailboxes;
+    private final UnseenResults unseen;
 
-    public Shortening(Handles handles, CLists clists, Transit transit, Mailboxes mailboxes) {
+    public Shortening(Handles handles, CLists clists, Transit transit, Mailboxes mailboxes, UnseenResults unseen) {
         this.handles = handles;
         this.clists = clists;
         this.transit = transit;
         this.mailboxes = mailboxes;
+        this.unseen = unseen;
     }
 
     /** Tells a vat of every promise that it holds and that a call to one of its objects has come through. */
@@ -57,7 +59,9 @@ public final class Shortening {
         if (entry.outcome != null) {
             return false;
         }
-        entry.lastFrame = leaveOldPath(holder, entry, outcome, isAnswer);
+        if (!unseen.staysUnseen(entry, outcome)) {
+            entry.lastFrame = leaveOldPath(holder, entry, outcome, isAnswer);
+        }
         // If a waiter is parked, calls on the promise must be told apart from others to its object, to follow that
         // waiter.
         boolean leadsHere = !entry.waiters().isEmpty()

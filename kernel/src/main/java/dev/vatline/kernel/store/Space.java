@@ -113,7 +113,9 @@ public enum Space {
     /** (peer, 0): its first stranded frame that it may not have been told of. */
     UNREPORTED(50),
     /** (0, 0): the id of the last batch of repairs. */
-    LAST_REPAIR(51);
+    LAST_REPAIR(51),
+    /** (promise, 0): the failure of a call that was undone, until its result's holder has looked or let go. */
+    UNDONE_CALLS(52);
 
     /** One more than the highest code. */
     static final int CODES = values().length;

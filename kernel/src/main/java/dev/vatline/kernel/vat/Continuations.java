@@ -8,6 +8,7 @@ import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.order.Transit;
+import dev.vatline.kernel.order.UnseenResults;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Rosters;
 import dev.vatline.kernel.store.Space;
@@ -31,6 +32,7 @@ final class Continuations {
     private final Exports exports;
     private final Sending sending;
     private final Transit transit;
+    private final UnseenResults unseen;
     private final Connections connections;
     private final Table<Continuation> continuations;
     private final Rosters<Entry.Waiter> waiters;
@@ -43,6 +45,7 @@ final class Continuations {
         this.exports = protocol.exports;
         this.sending = protocol.sending;
         this.transit = protocol.transit;
+        this.unseen = protocol.unseen;
         this.connections = protocol.connections;
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
         waiters = new Rosters<>(
@@ -64,6 +67,7 @@ final class Continuations {
             if (entry.isUnresolved()) {
                 waiters.add(entry.waiters(), new Entry.Waiter(await.id(), times.getOrDefault(promise, 1)));
             } else {
+                unseen.see(entry);
                 missing -= times.getOrDefault(promise, 1);
             }
         }

@@ -3,9 +3,11 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.UnseenResults;
 import dev.vatline.kernel.store.Queues;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import java.util.ArrayDeque;
@@ -25,11 +27,13 @@ final class Events {
     private static final int STEP_ENTRIES = 64;
 
     private final CLists clists;
+    private final UnseenResults unseen;
     private final Queues<Event> events;
     private final Set<Long> sessionsWithNews = new LinkedHashSet<>();
 
-    Events(Store store, CLists clists) {
+    Events(Store store, CLists clists, UnseenResults unseen) {
         this.clists = clists;
+        this.unseen = unseen;
         events = new Queues<>(store.table(Space.EVENTS, Event::write, Event::read));
     }
 
@@ -90,11 +94,20 @@ final class Events {
         return entry;
     }
 
-    void release(Session session, long name, long times) {
-        long kept = kept(session, name);
-        if (kept > 0) {
-            setKept(session, name, Math.max(0, kept - times));
-            session.keptNames -= times >= kept ? 1 : 0;
+    void release(Session session, Act.Release release) {
+        long kept = kept(session, release.name());
+        if (kept == 0) {
+            return;
+        }
+        Entry entry = clists.use(session.id, release.name());
+        if (!release.isUnseen()) {
+            unseen.see(entry);
+        }
+        if (release.times() < kept) {
+            entry.kept -= release.times();
+        } else {
+            letGo(session, release.name(), true);
+            session.keptNames--;
         }
     }
 
@@ -103,7 +116,7 @@ final class Events {
         long[] names = clists.names(session.id, session.sweepFrom, STEP_ENTRIES);
         for (long name : names) {
             if (kept(session, name) == 0 && Objects.requireNonNull(clists.peek(session.id, name)).kept > 0) {
-                setKept(session, name, 0);
+                letGo(session, name, false);
             }
         }
         session.sweepFrom = names.length < STEP_ENTRIES ? Names.NONE : names[names.length - 1] + 1;
@@ -118,10 +131,15 @@ final class Events {
         return sessionsWithNews;
     }
 
-    private void setKept(Session session, long name, long times) {
-        Objects.requireNonNull(clists.edit(session.id, name)).kept = times;
-        if (times == 0) {
-            clists.unmention(session.id, name);
-        }
+    /**
+     * A failed call can be retried only if no process has seen its failure, and no key keeps that for a later one.
+     *
+     * @param isReleased false if the client ended instead, and so may have seen whatever it was told
+     */
+    private void letGo(Session session, long name, boolean isReleased) {
+        Entry entry = Objects.requireNonNull(clists.edit(session.id, name));
+        unseen.letGo(entry, (isReleased || entry.isUnresolved()) && !entry.hasSeveralMentions());
+        entry.kept = 0;
+        clists.unmention(session.id, name);
     }
 }

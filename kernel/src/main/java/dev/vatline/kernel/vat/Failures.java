@@ -5,6 +5,8 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.order.Places;
+import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Replies;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
@@ -53,17 +55,21 @@ public final class Failures {
     private final Vats vats;
     private final Continuations continuations;
     private final Replies replies;
+    private final Places places;
     private final Table<Row> rows;
+    private final Table<Row> undone;
 
     /** The ids of recent failures that have no message. A flood of refused sends then only counts up one row. */
     private final Map<Outcome.Failure, Long> recent = new HashMap<>();
 
-    Failures(Store store, Vats vats, Continuations continuations, Replies replies) {
+    Failures(Store store, Vats vats, Continuations continuations, Protocol protocol) {
         this.store = store;
         this.vats = vats;
         this.continuations = continuations;
-        this.replies = replies;
+        replies = protocol.replies;
+        places = protocol.places;
         rows = store.table(Space.FAILURES, Row::write, Row::read);
+        undone = store.table(Space.UNDONE_CALLS, Row::write, Row::read);
     }
 
     /** All of them, oldest first. */
@@ -115,34 +121,57 @@ public final class Failures {
         if (recent.size() == RECENT_KINDS) {
             recent.clear();
         }
-        recent.put(failure, add(Names.NONE, Names.NONE, whole));
+        recent.put(failure, add(describe(Names.NONE, Names.NONE, whole)));
     }
 
     /** Records a failed step, and keeps its message. */
     void record(long vat, Continuation message, Outcome.Failure failure) {
-        continuations.keep(vat, add(vat, message.object, failure), message);
+        add(keep(vat, message, failure));
     }
 
     /**
-     * Records the failure of a call's first message and keeps the whole call, if nobody waits for its result. Returns
-     * whether it did. A client's grant is not kept, since its token may be revoked before the retry.
+     * Fails a call whose first turn was undone, and keeps the whole call for a retry. It is listed now if nobody holds its
+     * result, and otherwise if the holder lets go without a look. Returns false, having done nothing, if it cannot be kept.
+     * A client's grant cannot, since its token may be revoked before the retry.
      */
-    boolean recordIfUnobserved(Vat vat, Call call, Outcome.Failure failure, @Nullable Trace trace) {
-        if (vat.isEnding
-                || call.context().grant() != null
-                || !replies.stillWanted(call.reply()).equals(Reply.NONE)) {
+    boolean failAndKeep(Vat vat, Call call, Outcome.Failure failure, @Nullable Trace trace) {
+        Reply reply = replies.stillWanted(call.reply());
+        boolean isWanted = !reply.equals(Reply.NONE);
+        if (vat.isEnding || call.context().grant() != null || (isWanted && !canWaitForHolder(call, reply))) {
             return false;
         }
+        boolean isChain = call.steps().rest() != null;
         Continuation kept =
                 Continuation.toRetry(call.target(), call.steps().first().value(), trace, true);
-        if (call.steps().rest() != null) {
+        if (isChain) {
             replies.credit(call.context().charge());
         }
-        if (call.steps().rest() != null || vat.isSession) {
+        if (isChain || vat.isSession) {
             kept.chain = call.steps();
         }
-        record(vat.id, kept, failure);
+        if (isWanted) {
+            undone.add(reply.place(), 0, keep(vat.id, kept, failure));
+            replies.fail(reply, isChain ? failure.asNotRun() : failure);
+        } else {
+            record(vat.id, kept, failure);
+        }
         return true;
+    }
+
+    /** Lists the call that was kept for a promise, and returns false if there is none. */
+    boolean recordUndone(long promise) {
+        Row row = undone.remove(promise, 0);
+        if (row != null) {
+            add(row);
+        }
+        return row != null;
+    }
+
+    void dropUndone(long promise) {
+        Row row = undone.remove(promise, 0);
+        if (row != null) {
+            continuations.drop(row.vat, row.failure.id());
+        }
     }
 
     /** A failure with its texts cut to a size that is cheap to store and to list. */
@@ -151,13 +180,29 @@ public final class Failures {
                 failure.certainty(), brief(failure.type()), brief(failure.message()), brief(failure.origin()));
     }
 
-    private long add(long vat, long object, Outcome.Failure failure) {
+    /** A resolver must be dropped now, since the holder may be waiting for its promise instead of for the result. */
+    private boolean canWaitForHolder(Call call, Reply reply) {
+        return reply.place() != Names.NONE
+                && !places.isResolved(reply.place())
+                && call.steps().toList().stream()
+                        .flatMap(parcel -> parcel.copies().stream())
+                        .noneMatch(copy -> Names.kind(copy.name()) == Names.Kind.RESOLVER);
+    }
+
+    private Row keep(long vat, Continuation message, Outcome.Failure failure) {
+        Row row = describe(vat, message.object, failure);
+        continuations.keep(vat, row.failure.id(), message);
+        return row;
+    }
+
+    private Row describe(long vat, long object, Outcome.Failure failure) {
         long id = store.fresh(Names.Kind.RECORD);
-        rows.add(
-                0,
-                id,
-                new Row(vat, new Unobserved(id, store.timeMillis(), vats.nameOf(vat), object, brief(failure), 1)));
-        return id;
+        return new Row(vat, new Unobserved(id, store.timeMillis(), vats.nameOf(vat), object, brief(failure), 1));
+    }
+
+    private long add(Row row) {
+        rows.add(0, row.failure.id(), row);
+        return row.failure.id();
     }
 
     private static String brief(String text) {

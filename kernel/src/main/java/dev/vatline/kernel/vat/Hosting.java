@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.examine.Examination;
+import dev.vatline.kernel.order.FailureList;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
@@ -27,18 +28,18 @@ public final class Hosting {
 
     public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
         Vats vats = new Vats(store, settings, agenda);
-        protocol = new Protocol(store, settings, agenda, alarms, vats, this::recordUnobserved);
+        protocol = new Protocol(store, settings, agenda, alarms, vats, new LateFailureList());
         meters = new VatMeters(vats);
         heap = new Heap(store, settings, protocol.clists, protocol.exports);
         Continuations continuations = new Continuations(store, vats, alarms, protocol);
-        failures = new Failures(store, vats, continuations, protocol.replies);
+        failures = new Failures(store, vats, continuations, protocol);
         ParkedTurns parkedTurns = new ParkedTurns(store, vats);
         Effects effects = new Effects(store, vats, heap, continuations, parkedTurns, protocol);
         Pacing pacing = new Pacing(store, vats, alarms, protocol);
         turns = new Turns(
                 store, settings.caps(), programs, heap, continuations, effects, failures, pacing, protocol, meters);
         parking = new Parking(store, vats, continuations, pacing, turns, parkedTurns, protocol);
-        Events events = new Events(store, protocol.clists);
+        Events events = new Events(store, protocol.clists, protocol.unseen);
         OpenCalls openCalls = new OpenCalls(store, vats, events, failures, protocol);
         SessionRows rows = new SessionRows(heap);
         IdempotencyKeys keys = new IdempotencyKeys(store, settings, heap, continuations, protocol);
@@ -68,7 +69,21 @@ public final class Hosting {
         heap.countMore();
     }
 
-    private void recordUnobserved(Outcome.Failure failure) {
-        failures.record(failure);
+    /** The protocol is made before the list, which needs it. */
+    private final class LateFailureList implements FailureList {
+        @Override
+        public void add(Outcome.Failure failure) {
+            failures.record(failure);
+        }
+
+        @Override
+        public boolean addUndoneCall(long promise) {
+            return failures.recordUndone(promise);
+        }
+
+        @Override
+        public void dropUndoneCall(long promise) {
+            failures.dropUndone(promise);
+        }
     }
 }

@@ -89,6 +89,7 @@ final class IdempotencyKeys {
         if (awaited.length > 0) {
             long resolver = store.fresh(Names.Kind.RESOLVER);
             protocol.sending.makePromise(session.id, once.result(), resolver);
+            protocol.unseen.markResult(protocol.clists.use(session.id, once.result()));
             Encoder out = new Encoder();
             difference.write(out);
             Value comparison = new Value(out.finish(), with(promisesOf(once.fingerprint()), resolver, first.result));

@@ -81,7 +81,7 @@ final class OpenCalls {
         }
         Trace trace = call.context().trace();
         if (!(outcome instanceof Outcome.Failure failure
-                && failures.recordIfUnobserved(vats.edit(session.id), call, failure, trace))) {
+                && failures.failAndKeep(vats.edit(session.id), call, failure, trace))) {
             protocol.sending.answer(session.id, call, outcome, trace);
         }
         protocol.clists.unmention(session.id, message(call).references());

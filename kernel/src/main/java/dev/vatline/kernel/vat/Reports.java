@@ -5,6 +5,7 @@ import dev.vatline.kernel.Output;
 import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.ToClient;
 import java.util.ArrayList;
@@ -128,13 +129,17 @@ final class Reports {
         return givenBytes;
     }
 
-    /** Sends ahead the certain outcomes among the events that have just been put out, unless they are large. */
+    /**
+     * Sends ahead the certain outcomes among the events that have just been put out, unless they are large. A failure waits,
+     * since the saved rows must show that the client may have seen it, or an operator could retry its call.
+     */
     private void preview(Attachment attachment, Session session, Pressure pressure, List<Output> outputs) {
         List<ToClient> previews = new ArrayList<>(0);
         while (!attachment.certainEvents.isEmpty() && attachment.certainEvents.element() <= attachment.eventsSent) {
             long number = attachment.certainEvents.remove();
             if (pressure.wantsPreviews()
                     && events.get(session, number) instanceof Event.Told told
+                    && !(told.outcome() instanceof Outcome.Failure)
                     && told.sizeBytes() <= OWN_BYTES) {
                 previews.add(new ToClient.Preview(number, told));
             }

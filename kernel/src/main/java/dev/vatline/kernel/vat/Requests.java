@@ -130,7 +130,7 @@ final class Requests {
                     }
                 }
                 case Act.Keep(long name) -> keep(session, name);
-                case Act.Release(long name, int times) -> events.release(session, name, times);
+                case Act.Release release -> events.release(session, release);
                 case Act.Publish(String label, long object) -> rows.publish(session, label, object);
                 case Act.Answer(long call, Outcome outcome) -> {
                     openCalls.answer(session, call, outcome);

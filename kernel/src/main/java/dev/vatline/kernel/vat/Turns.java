@@ -17,6 +17,7 @@ import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -136,7 +137,7 @@ final class Turns {
     private void finish(Vat vat, Actor actor, Call call, Turn turn) {
         boolean isKept = turn.outcome() instanceof Outcome.Failure failure
                 && turn.acts().isEmpty()
-                && failures.recordIfUnobserved(vat, call, failure, actor.trace());
+                && failures.failAndKeep(vat, call, failure, actor.trace());
         Reply tail = call.steps().rest() == null ? call.reply() : null;
         if (!isKept && !effects.apply(actor, turn.acts(), turn.outcome(), tail)) {
             protocol.sending.answer(vat.id, call, turn.outcome(), actor.trace());
@@ -151,7 +152,12 @@ final class Turns {
             return;
         }
         if (turn.resolver() != Names.NONE) {
-            protocol.replies.watchIfUnwanted(protocol.exports.promiseOf(turn.resolver()));
+            long result = protocol.exports.promiseOf(turn.resolver());
+            protocol.replies.watchIfUnwanted(result);
+            Entry entry = protocol.clists.edit(vat.id, result);
+            if (entry != null) {
+                protocol.unseen.markResult(entry);
+            }
         }
         boolean hasTailCall = effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
         if (turn.outcome() instanceof Outcome.Failure failure && turn.resolver() != Names.NONE) {
@@ -173,6 +179,7 @@ final class Turns {
         private final boolean isContinuation;
         private final byte @Nullable [] grant;
         private final long firstSerial = store.nextSerial();
+        private final List<Long> seenFailures = new ArrayList<>();
         private Set<Long> listedRoots = Set.of();
 
         View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
@@ -185,6 +192,9 @@ final class Turns {
 
         Turn run() {
             Turn turn = programs.run(this);
+            for (long promise : seenFailures) {
+                protocol.unseen.see(protocol.clists.use(vat.id, promise));
+            }
             Outcome.Failure breach = Rules.check(caps, actor, this, turn.acts(), turn.outcome());
             Outcome outcome = breach == null ? turn.outcome() : breach.asRan();
             observer.turnEnded(this, outcome);
@@ -193,6 +203,9 @@ final class Turns {
             }
             // A call that breaks a rule has a caller to tell. A step is the rest of work that has already taken effect.
             boolean isParked = (turn.isParked() || isContinuation) && !Names.isHost(object());
+            if (isParked && outcome instanceof Outcome.Failure why) {
+                observer.turnParked(this, why);
+            }
             return new Turn(List.of(), outcome, isParked, turn.resolver());
         }
 
@@ -254,6 +267,9 @@ final class Turns {
         @Override
         public @Nullable Outcome outcome(long promise) {
             Entry entry = protocol.clists.peek(vat.id, promise);
+            if (entry != null && entry.isUnseenFailure()) {
+                seenFailures.add(promise);
+            }
             return entry == null ? null : entry.outcome();
         }
 

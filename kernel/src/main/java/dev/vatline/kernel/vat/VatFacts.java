@@ -68,7 +68,7 @@ record VatFacts(
                         step.missing,
                         step.deadlineMillis,
                         step.connection != Continuation.NO_CONNECTION,
-                        failures.has(key.minor()),
+                        step.isCall || failures.has(key.minor()),
                         step.sinceMillis));
             }
             case INBOXES ->

@@ -17,6 +17,7 @@ public final class Recorder implements Observer {
     public static final int MAX_DEPTH = 1_000;
 
     private static final int NAME_CHARS = 100;
+    private static final int MESSAGE_CHARS = 500;
     private static final int KEPT_PROMISES = 16;
 
     private final int node;
@@ -24,6 +25,7 @@ public final class Recorder implements Observer {
     private final Loop loop;
     private final Meters meters;
     private final Tracer tracer;
+    private final Complaints complaints;
     private Batch batch = new Batch();
     private Batch.@Nullable Draft running;
 
@@ -33,6 +35,7 @@ public final class Recorder implements Observer {
         this.loop = loop;
         this.meters = meters;
         this.tracer = tracer;
+        complaints = new Complaints(loop);
     }
 
     @Override
@@ -82,6 +85,18 @@ public final class Recorder implements Observer {
             draft.method = shorten(Values.methodOf(delivery.message()));
             draft.failure = outcome instanceof Outcome.Failure failure ? shorten(failure.type()) : "";
         }
+    }
+
+    @Override
+    public void turnParked(Delivery delivery, Outcome.Failure why) {
+        complaints.log("Kernel %d parks %s in the vat %s, and its object waits (see 'vatline parked'): %s: %s"
+                .formatted(
+                        kernel,
+                        Values.quote(Values.methodOf(delivery.message())),
+                        Values.quote(delivery.vatName()),
+                        shorten(why.type()),
+                        Outcomes.shorten(why.message(), MESSAGE_CHARS))
+                .replaceAll("\\p{Cc}", " "));
     }
 
     /** The turns and requests in the batch so far. */

@@ -177,6 +177,8 @@ public final class RandomRun {
             if (!clients.isEmpty()) {
                 new Departures(world)
                         .closeAll(clients.stream().map(Outsider::latestClient).toList());
+                // Closing lists the failures that the clients never looked at.
+                comeToRest(world, List.of());
             }
             world.assertTablesEmpty();
         }

@@ -293,7 +293,7 @@ class FloodTest {
         Flooder pump = works.pumpOn(0);
         Flooder keeper = works.pumpOn(1);
         Sink sink = works.sinkOn(2);
-        pump.flood(keeper.dam(), new Flood(200, 1_000, 5));
+        var _ = works.client.future(pump.flood(keeper.dam(), new Flood(200, 1_000, 5)));
         works.world.run(Duration.ofSeconds(3));
         assertThat(works.backlogs(0)).anyMatch(Backlog::isPaced);
 

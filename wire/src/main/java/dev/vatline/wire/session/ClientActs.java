@@ -20,7 +20,8 @@ final class ClientActs {
             case Act.Resolve(long resolver, Outcome outcome) ->
                 outcome.write(out.tag(3).name(resolver));
             case Act.Keep(long name) -> out.tag(4).name(name);
-            case Act.Release(long name, int times) -> out.tag(5).name(name).number(times);
+            case Act.Release(long name, int times, boolean isUnseen) ->
+                out.tag(5).name(name).number(times).flag(isUnseen);
             case Act.Answer(long call, Outcome outcome) ->
                 outcome.write(out.tag(6).name(call));
             case Act.Publish(String label, long object) ->
@@ -44,7 +45,7 @@ final class ClientActs {
             case 2 -> new Act.MakePromise(in.name(), in.name());
             case 3 -> new Act.Resolve(in.name(), Outcome.read(in));
             case 4 -> new Act.Keep(in.name());
-            case 5 -> new Act.Release(in.name(), in.count());
+            case 5 -> new Act.Release(in.name(), in.count(), in.flag());
             case 6 -> new Act.Answer(in.name(), Outcome.read(in));
             case 7 -> new Act.Publish(in.text(), in.name());
             case 8 -> new Act.AwaitRoom(in.name(), in.name());
