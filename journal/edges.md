@@ -62,6 +62,11 @@ Freeing the name at once in `end` would have mended only the first. Now a reques
 result. A list describes busy names through the same queues, and the caller's own host asks for a neighbour's kernel. An idle name costs one more
 row lookup. I first let lookups skip the queue for their pipelining, and the model refused that. They wait at the shard either way.
 
+A list could still see later calls, in a second read. A shard now reads in one turn as far as it would need if every waiting name were gone, up to 5,000
+of those. A second round, for a shard with more than its share of a page, had a chance of about 2% at 600 shards. The share is now 25 names
+instead of 10 there, and the chance under 10^-15, unless names are chosen to collide. Holding a kernel's directory calls behind each list would be exact,
+but one unreachable shard would then stop them all.
+
 ## Statuses
 
 A status came from the failure's type, and a type crosses any number of calls. The certainty came from the last call of a chain, so
@@ -74,15 +79,12 @@ and 403, 404, 409 and 503 are given only when the first call did not run. `vatli
 - Turning off Jackson's table of names had also switched it to a reader that replaces bad UTF-8, so a Latin-1 body was saved changed.
 - The same reader refuses half of a surrogate pair in a key, which ended a whole JavaScript session. The test for strings had passed, and I added a key only for completeness.
 - A JavaScript number past 2^53 is already rounded. It is passed on as a decimal, which a `double` takes and a `long` refuses.
-- A `$reference` cannot be sent back. Accepting a name would let anyone who can guess one call the object.
+- A `$reference` could not be sent back, since anyone can guess a name. A host now keeps each one that is shown in a row under the token's holder,
+  for a key's lifetime. A signed name would need no row, but would not keep a fresh object alive. A result with references costs one more trip.
+- JavaScript got 12.50 as 12.5. The gateway has no types, so it cannot make every decimal a string without doing so to `echo(1.5)`. A decimal is a number
+  only if JavaScript would write it with the same scale. Its package writes -0 as 0 before a node sees it. Returning that as a string would break ordinary sums.
 
-## Failures that nobody awaits
-
-The cluster lists a failure only if nobody holds the result, and the gateway held every one. It now notes whether JavaScript asked for a result
-or used it, and otherwise makes a one-way call fail in the same way. A result that is let go unsettled is watched for two seconds first, since
-a release is sent lazily and most results come sooner. One that fails in the moment after that, or just as its node dies, can still go unlisted.
-The Java client has the same gap for a result that its program ignores. The whole cure is in the kernel, with a release that says
-whether the holder looked, and is not built.
+Failures that nobody awaits have [their own entry](ignored-results.md).
 
 ## Two restores
 

@@ -53,7 +53,8 @@ public final class CallCommand extends Connected {
                 if (end == 0) {
                     throw new IllegalArgumentException("a method's name is missing beside 'then'");
                 }
-                results.add(References.call(target, rest.getFirst(), JsonValues.parse(rest.subList(1, end), client)));
+                results.add(References.call(
+                        target, rest.getFirst(), JsonValues.parse(rest.subList(1, end), client.frontDesk())));
                 if (end == rest.size()) {
                     return List.of(results.getFirst(), results.getLast());
                 }
@@ -70,6 +71,15 @@ public final class CallCommand extends Connected {
                 }
             }
         }
-        System.out.println(Json.harmless(JsonValues.show(chain.result())));
+        Object result = chain.result();
+        System.out.println(Json.harmless(JsonValues.show(result)));
+        Promise<Void> kept = JsonValues.keepReferences(result, client.frontDesk());
+        if (kept != null) {
+            try {
+                await(client, kept);
+            } catch (Failure failure) {
+                System.err.println("The call returned, but its references may not work: " + failure.message());
+            }
+        }
     }
 }

@@ -59,7 +59,8 @@ public final class VatsCommand extends VatSizesCommand {
         @Override
         void run(Client client) {
             Blueprint blueprint = Blueprint.of(
-                            className, JsonValues.parse(arguments, client).toArray())
+                            className,
+                            JsonValues.parse(arguments, client.frontDesk()).toArray())
                     .fromProgram(program);
             if (place.region != null) {
                 blueprint = blueprint.inRegion(place.region);

@@ -14,6 +14,7 @@ import dev.vatline.simulator.World;
 import dev.vatline.values.References;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class JsonValuesTest {
@@ -29,6 +31,10 @@ class JsonValuesTest {
 
     interface Office extends Remote {
         Promise<Invoice> echo(Invoice invoice);
+
+        Office colleague();
+
+        Promise<Boolean> ask(Office other);
 
         Promise<Sample> sample(long seed);
 
@@ -42,6 +48,16 @@ class JsonValuesTest {
         }
 
         @Override
+        public Office colleague() {
+            return new Clerk();
+        }
+
+        @Override
+        public Promise<Boolean> ask(Office other) {
+            return other.isSample(1, Sample.of(1));
+        }
+
+        @Override
         public Promise<Sample> sample(long seed) {
             return Promise.of(Sample.of(seed));
         }
@@ -52,25 +68,42 @@ class JsonValuesTest {
         }
     }
 
-    private final Client client =
-            World.plan().nodesPerRegion(1).replicas(1).start().client("east");
+    private final World world = World.plan().nodesPerRegion(1).replicas(1).start();
+    private final Client client = world.client("east");
 
     @Test
     void jsonReachesATypedMethodExactlyAndComesBack() {
         Remote office = client.await(client.create("office", Office.class, Blueprint.of(Clerk.class)));
         List<Object> arguments = JsonValues.parse(List.of("""
                 {"payee": "Zoë", "amount": 12345678901234567890.10, "due": "2030-01-02T03:04:05Z", "seal": "AQI=", "office": {"$vat": "office"}}
-                """), client);
+                """), client.frontDesk());
         assertThat(JsonValues.show(client.await(References.call(office, "echo", arguments))))
                 .startsWith("""
                         {"payee":"Zoë","amount":12345678901234567890.10,"due":"2030-01-02T03:04:05Z","seal":"AQI=","order":null,"office":{"$reference":\"""");
     }
 
     @Test
+    void aReferenceThatWasShownCanBeSentBackForAsLongAsAKeyLasts() {
+        Remote office = client.await(client.create("office", Office.class, Blueprint.of(Clerk.class)));
+        Object result = client.await(References.call(office, "colleague", List.of()));
+        List<String> shown = List.of(JsonValues.show(result));
+        Supplier<Object> sendBack =
+                () -> client.await(References.call(office, "ask", JsonValues.parse(shown, client.frontDesk())));
+        assertThatThrownBy(sendBack::get).hasMessageContaining("no recent result");
+
+        client.await(JsonValues.keepReferences(result, client.frontDesk()));
+        client.release(result);
+        world.skip(Duration.ofHours(23));
+        assertThat(sendBack.get()).isEqualTo(true);
+        world.skip(Duration.ofHours(2));
+        assertThatThrownBy(sendBack::get).hasMessageContaining("no recent result");
+    }
+
+    @Test
     void aWordThatIsNotJsonIsAStringUnlessItLooksLikeJson() {
-        assertThat(JsonValues.parse(List.of("ann", "12 High St", "", "007", "\"5\"", "5", "null"), client))
+        assertThat(JsonValues.parse(List.of("ann", "12 High St", "", "007", "\"5\"", "5", "null"), client.frontDesk()))
                 .containsExactly("ann", "12 High St", "", "007", "5", 5, null);
-        assertThatThrownBy(() -> JsonValues.parse(List.of("{payee: 1}"), client))
+        assertThatThrownBy(() -> JsonValues.parse(List.of("{payee: 1}"), client.frontDesk()))
                 .hasMessageContaining("is not valid JSON");
     }
 
@@ -79,7 +112,7 @@ class JsonValuesTest {
         Remote office = client.create("office", Office.class, Blueprint.of(Clerk.class));
         for (long seed = 0; seed < 300; seed++) {
             String shown = JsonValues.show(client.await(References.call(office, "sample", List.of(seed))));
-            List<?> arguments = JsonValues.parse(List.of(String.valueOf(seed), shown), client);
+            List<?> arguments = JsonValues.parse(List.of(String.valueOf(seed), shown), client.frontDesk());
             Object reordered = shuffled(arguments, new Random(seed));
             assertThat(client.await(References.call(office, "isSample", (List<?>) reordered)))
                     .as(shown)
@@ -98,12 +131,12 @@ class JsonValuesTest {
                 "{'payee': 'a', 'amount': 1, 'order': 9223372036854775808, %s}", "order",
                 "{'payee': 'a', 'amount': 1, 'order': 1.5, %s}", "order",
                 "{'payee': '\\ud800', 'amount': 1, %s}", "surrogate",
-                "{'$reference': 'o1'}", "$vat",
+                "{'$reference': 1}", "$reference",
                 "1e99999999999", "1e99999999999");
         mistakes.forEach((json, named) -> assertThatThrownBy(() -> client.await(References.call(
                         office,
                         "echo",
-                        JsonValues.parse(List.of(json.replace("%s", rest).replace('\'', '"')), client))))
+                        JsonValues.parse(List.of(json.replace("%s", rest).replace('\'', '"')), client.frontDesk()))))
                 .hasMessageContaining(named));
         assertThatThrownBy(() -> JsonValues.read("\"café\"".getBytes(StandardCharsets.ISO_8859_1)))
                 .hasMessageContaining("UTF-8");

@@ -159,6 +159,18 @@ class WebPortIT {
     }
 
     @Test
+    void aReferenceInAResultCanBeSentBackToAnyNode() {
+        String shown = post(node(0), null, "{\"vat\": \"play-0\", \"method\": \"fresh\"}")
+                .join();
+        String reference = shown.substring(shown.indexOf("{\"$reference"), shown.lastIndexOf('}'));
+        String call =
+                "{'vat': 'play-0', 'method': 'echo', 'arguments': [%s], 'then': [{'method': 'add', 'arguments': [1]}]}";
+        assertThat(post(node(2), null, call.replace('\'', '"').formatted(reference))
+                        .join())
+                .isEqualTo("200 {\"result\":1}");
+    }
+
+    @Test
     void aRetryMayHaveItsKeysInAnotherOrder() {
         String call = "{\"vat\": \"play-0\", \"method\": \"add\", \"arguments\": [{%s}]}";
         String first =

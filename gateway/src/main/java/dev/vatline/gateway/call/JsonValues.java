@@ -2,23 +2,23 @@ package dev.vatline.gateway.call;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Names;
 import dev.vatline.values.Handle;
 import dev.vatline.values.References;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
-import java.math.BigDecimal;
+import dev.vatline.values.directory.FrontDesk;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -77,18 +77,25 @@ public final class JsonValues {
     }
 
     /** A word that is not JSON is a string. */
-    public static List<@Nullable Object> parse(List<String> words, Directory directory) {
-        return link(words.stream().map(JsonValues::parse).toList(), name -> directory.lookup(name, Remote.class));
+    public static List<@Nullable Object> parse(List<String> words, FrontDesk desk) {
+        return link(words.stream().map(JsonValues::parse).toList(), desk);
     }
 
-    /** Replaces each <code>{"$vat": NAME}</code> with a reference. */
-    static List<@Nullable Object> link(List<?> arguments, Function<String, Remote> lookUp) {
-        return eachItem(arguments, argument -> linked(argument, lookUp));
+    /** Replaces each <code>{"$vat": NAME}</code> and <code>{"$reference": NAME}</code> with a reference. */
+    static List<@Nullable Object> link(List<?> arguments, FrontDesk desk) {
+        return eachItem(arguments, argument -> linked(argument, desk));
     }
 
     /** A result, in the form that means the same as an argument. */
     public static String show(@Nullable Object result) {
-        return write(shown(result));
+        return write(shown(result, new HashMap<>()));
+    }
+
+    /** Lets the references that a result is shown with be sent back, once the promise has settled. Null if it has none. */
+    public static @Nullable Promise<Void> keepReferences(@Nullable Object result, FrontDesk desk) {
+        Map<String, Remote> references = new LinkedHashMap<>();
+        var _ = shown(result, references);
+        return references.isEmpty() ? null : desk.keepShown(references);
     }
 
     /** Plain data as it is. */
@@ -138,7 +145,7 @@ public final class JsonValues {
                                 : Character.toString(HexFormat.fromHexDigits(found.group(1))));
     }
 
-    /** No number is rounded. A decimal has no negative zero, so that one is a double. */
+    /** No number is rounded. A decimal has no negative zero, so the form in which a double shows that is a double. */
     private static @Nullable Object value(JsonParser in) {
         return switch (in.currentToken()) {
             case START_ARRAY -> {
@@ -158,46 +165,46 @@ public final class JsonValues {
             }
             case VALUE_STRING -> in.getString();
             case VALUE_NUMBER_INT -> in.getNumberValue();
-            case VALUE_NUMBER_FLOAT -> {
-                BigDecimal number = in.getDecimalValue();
-                yield number.signum() == 0 && in.getString().startsWith("-") ? Double.valueOf(-0.0) : number;
-            }
+            case VALUE_NUMBER_FLOAT -> in.getString().equals("-0.0") ? Double.valueOf(-0.0) : in.getDecimalValue();
             case VALUE_TRUE, VALUE_FALSE -> in.getBooleanValue();
             case VALUE_NULL -> null;
             case null, default -> throw new StreamReadException(in, "it is empty");
         };
     }
 
-    private static @Nullable Object linked(@Nullable Object json, Function<String, Remote> lookUp) {
+    private static @Nullable Object linked(@Nullable Object json, FrontDesk desk) {
         if (json instanceof List<?> items) {
-            return link(items, lookUp);
+            return link(items, desk);
         }
         if (!(json instanceof Map<?, ?> fields)) {
             return json;
         }
         if (!looksReserved(fields)) {
-            return eachField(fields, field -> linked(field, lookUp));
+            return eachField(fields, field -> linked(field, desk));
         } else if (fields.get(VAT_KEY) instanceof String name) {
-            return lookUp.apply(name);
+            return desk.lookup(name, "");
+        } else if (fields.get(REFERENCE_KEY) instanceof String name) {
+            return desk.shown(name);
         } else if (fields.get(DATA_KEY) instanceof Map<?, ?> data) {
-            return eachField(data, field -> linked(field, lookUp));
+            return eachField(data, field -> linked(field, desk));
         }
-        throw ValueException.wrongType(
-                fields.containsKey(REFERENCE_KEY)
-                        ? "a $reference only shows an object, which its request has let go: name a $vat, or call the object with 'then'"
-                        : "$vat takes a vat's name, and $data takes an object");
+        throw ValueException.wrongType("$vat and $reference take a name, and $data takes an object");
     }
 
-    private static @Nullable Object shown(@Nullable Object value) {
+    private static @Nullable Object shown(@Nullable Object value, Map<String, Remote> references) {
         Handle handle = References.handleOf(value);
         if (handle != null) {
+            if (value instanceof Remote reference && Names.kind(handle.name()) != Names.Kind.RESOLVER) {
+                references.put(handle.show(), reference);
+            }
             return Map.of(REFERENCE_KEY, handle.show());
         }
+        UnaryOperator<@Nullable Object> show = part -> shown(part, references);
         return switch (value) {
-            case Promise<?> settled -> shown(settled.get());
-            case List<?> items -> eachItem(items, JsonValues::shown);
-            case Map<?, ?> fields when looksReserved(fields) -> Map.of(DATA_KEY, eachField(fields, JsonValues::shown));
-            case Map<?, ?> fields -> eachField(fields, JsonValues::shown);
+            case Promise<?> settled -> show.apply(settled.get());
+            case List<?> items -> eachItem(items, show);
+            case Map<?, ?> fields when looksReserved(fields) -> Map.of(DATA_KEY, eachField(fields, show));
+            case Map<?, ?> fields -> eachField(fields, show);
             case null, default -> value;
         };
     }

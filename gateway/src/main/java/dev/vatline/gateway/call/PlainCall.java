@@ -97,9 +97,9 @@ public final class PlainCall {
     /** Returns the first result and the last. */
     private List<Promise<?>> send() {
         List<Promise<?>> results = new ArrayList<>();
-        Remote target = lookUp(vat);
+        Remote target = relay.frontDesk().lookup(vat, "");
         for (Hop hop : hops) {
-            results.add(References.call(target, hop.method, JsonValues.link(hop.arguments, this::lookUp)));
+            results.add(References.call(target, hop.method, JsonValues.link(hop.arguments, relay.frontDesk())));
             target = results.getLast();
         }
         return List.of(results.getFirst(), results.getLast());
@@ -110,7 +110,7 @@ public final class PlainCall {
         List<Packed> messages = new ArrayList<>();
         List<Object> meaning = new ArrayList<>(List.of(vat));
         for (Hop hop : hops) {
-            List<?> arguments = JsonValues.link(hop.arguments, this::lookUp);
+            List<?> arguments = JsonValues.link(hop.arguments, relay.frontDesk());
             messages.add(Packed.of(Values.message(hop.method, arguments, relay.scope()), relay.scope()));
             meaning.add(List.of(hop.method, hop.arguments));
         }
@@ -118,10 +118,6 @@ public final class PlainCall {
         String fingerprint =
                 Tokens.digest(JsonValues.writeSorted(meaning)) + " " + Tokens.digest(JsonValues.write(meaning));
         return relay.frontDesk().callOnce(key, fingerprint, vat, messages);
-    }
-
-    private Remote lookUp(String name) {
-        return relay.frontDesk().lookup(name, "");
     }
 
     private void answer(Promise<FrontDesk.Keyed> keyed) {
@@ -144,7 +140,14 @@ public final class PlainCall {
             return;
         }
         try {
-            call.reply().complete(json(200, Collections.singletonMap("result", chain.result())));
+            Object result = chain.result();
+            Reply reply = json(200, Collections.singletonMap("result", result));
+            Promise<Void> kept = JsonValues.keepReferences(result, relay.frontDesk());
+            if (kept == null) {
+                call.reply().complete(reply);
+            } else {
+                call.whenSettled(call.hold(kept), () -> call.reply().complete(reply));
+            }
         } catch (Failure failure) {
             call.reply().complete(show(failure));
         }

@@ -8,6 +8,7 @@ import dev.vatline.values.directory.FrontDesk;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -36,6 +37,12 @@ public interface Host extends FrontDesk {
 
     /** At the key's shard. */
     Promise<Keyed> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
+
+    /** At the shard of the references' names. */
+    Promise<Void> keepShownOfShard(String holder, Map<String, Remote> references);
+
+    /** At the name's shard. */
+    Remote findShown(ShownReferences.Key key);
 
     /** At the ticket's kernel. */
     Promise<Boolean> takeTicket(String holder, long number);

@@ -19,6 +19,10 @@ interface HostSteps {
 
     void forgetTicket(long number);
 
+    void forgetShown(ShownReferences.Key key);
+
+    Promise<Void> allKept(List<Promise<Void>> parts);
+
     Remote findNow(String name, Reach reach);
 
     Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);

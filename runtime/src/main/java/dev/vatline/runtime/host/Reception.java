@@ -2,7 +2,6 @@ package dev.vatline.runtime.host;
 
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
-import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
@@ -10,8 +9,11 @@ import dev.vatline.runtime.Grant;
 import dev.vatline.values.Packed;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -75,8 +77,28 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
-    public void fail(Failure failure) {
-        throw failure;
+    public Promise<Void> keepShown(Map<String, Remote> references) {
+        Map<Host, Map<String, Remote>> byShard = new LinkedHashMap<>();
+        references.forEach((name, reference) -> {
+            Refusals.checkName("reference", name);
+            byShard.computeIfAbsent(hosts().shardOf(name), _ -> new LinkedHashMap<>())
+                    .put(name, reference);
+        });
+        List<Promise<Void>> parts = new ArrayList<>();
+        byShard.forEach((shard, part) -> parts.add(shard.keepShownOfShard(holder(), part)));
+        return after(parts).allKept(parts);
+    }
+
+    @Override
+    public Promise<Void> allKept(List<Promise<Void>> parts) {
+        parts.forEach(Promise::get);
+        return Promise.done();
+    }
+
+    @Override
+    public Remote shown(String name) {
+        Refusals.checkName("reference", name);
+        return hosts().shardOf(name).findShown(new ShownReferences.Key(holder(), name));
     }
 
     @Override

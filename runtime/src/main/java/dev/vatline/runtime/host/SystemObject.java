@@ -12,6 +12,7 @@ import dev.vatline.values.directory.ProgramInfo;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class SystemObject extends Reception {
     private final Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
     private final Table<String, Remote> queues = table();
     private final Table<Long, UnusedTicket> tickets = table();
+    private final Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
 
     private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
@@ -103,6 +105,28 @@ public final class SystemObject extends Reception {
     @Override
     public void forgetTicket(long number) {
         tickets.remove(number);
+    }
+
+    @Override
+    public Promise<Void> keepShownOfShard(String holder, Map<String, Remote> references) {
+        requireHost();
+        references.forEach((name, reference) -> {
+            var key = new ShownReferences.Key(holder, name);
+            new ShownReferences(shown)
+                    .keep(key, reference, schedule(hosts.keyLifetime(), steps -> steps.forgetShown(key)));
+        });
+        return Promise.done();
+    }
+
+    @Override
+    public Remote findShown(ShownReferences.Key key) {
+        requireHost();
+        return new ShownReferences(shown).find(key);
+    }
+
+    @Override
+    public void forgetShown(ShownReferences.Key key) {
+        shown.remove(key);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package dev.vatline.values.directory;
 
 import dev.vatline.api.Directory;
-import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.Packed;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -52,11 +52,17 @@ public interface FrontDesk extends Remote {
      */
     Promise<Keyed> callOnce(String key, String fingerprint, String vat, List<Packed> messages);
 
+    /**
+     * Keeps references for the caller's holder, under the names that they are shown by, for as long as a key lasts. It is
+     * for callers who have no session to hold them.
+     */
+    Promise<Void> keepShown(Map<String, Remote> references);
+
+    /** A reference that {@link #keepShown} has kept for the caller's holder. */
+    Remote shown(String name);
+
     /** A ticket of the caller's own kernel, for the caller's holder. It lasts ten minutes. */
     Promise<Ticket> newTicket();
-
-    /** Throws it, for a gateway to put its caller's failure on the list of those that nobody observed. */
-    void fail(Failure failure);
 
     /** True the first time, and false once the ticket is used or out of date. */
     Promise<Boolean> useTicket(Ticket ticket);
