@@ -28,7 +28,8 @@ public final class LostFrames {
     /** Does one step of an agenda's task. What these frames held may have gone further, so only a {@link Survey} can tell. */
     public void discardSome(int peer) {
         for (Envelope envelope : links.discardSome(peer)) {
-            if (envelope.frame() instanceof Call call && call.reply().equals(Reply.NONE)) {
+            if (envelope.frame() instanceof Frame.Unseen
+                    || (envelope.frame() instanceof Call call && call.reply().equals(Reply.NONE))) {
                 replies.fail(Reply.NONE, Errors.abandoned(peer).asUnknown());
             }
         }
@@ -38,6 +39,7 @@ public final class LostFrames {
     void end(Frame frame) {
         switch (frame) {
             case Frame.Watch watch -> fail(watch.watcher());
+            case Frame.Unseen _ -> replies.fail(Reply.NONE, Errors.outcomeLost());
             case Frame.Resolved resolved -> transit.discard(resolved.answer().copies());
             case Frame.Resolve resolve -> transit.discard(resolve.resolution());
             default -> {}
@@ -55,6 +57,11 @@ public final class LostFrames {
         return switch (frame) {
             case Frame.Count count -> lacksPlace(count.target()) ? null : count;
             case Frame.Watch watch -> strand(watch);
+            case Frame.Unseen unseen
+            when lacksPlace(unseen.target()) -> {
+                end(unseen);
+                yield null;
+            }
             case Frame.Close close -> lacksPlace(close.target()) ? null : sever(close);
             case Frame.Resolve resolve -> {
                 transit.discard(resolve.resolution());

@@ -52,7 +52,8 @@ public final class Protocol {
         connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
         Relay relay = new Relay(
                 store, links, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
-        forwarding = new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay, unseen);
+        forwarding =
+                new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay, unseen);
         sending = new Sending(store.kernel(), this, relay);
         lostFrames = new LostFrames(links, transit, places, replies);
         router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);

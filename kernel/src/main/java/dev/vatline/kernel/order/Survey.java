@@ -222,7 +222,7 @@ public final class Survey extends Tally {
             case Frame.Resolve(long _, Answer answer) -> arriving(answer.copies());
             case Frame.Resolve(long _, Resolution.Onward onward) -> count(Handle.of(onward));
             case Frame.Credit credit -> charge(credit.charge());
-            case Frame.Splice _, Frame.Stranded _, Frame.Renew _ -> {}
+            case Frame.Splice _, Frame.Unseen _, Frame.Stranded _, Frame.Renew _ -> {}
         }
     }
 
