@@ -79,6 +79,11 @@ public final class Grants {
                 budgetBytes / 2 / Math.max(1, links), 2 * leastGrantBytes, MOST_ALLOWANCE_CHUNKS * chunkBytes);
     }
 
+    /** How far past its window a link may go for its light flows. Later grants pay that back first. */
+    public long overdraftBytes() {
+        return allowanceBytes() + mostGrantBytes;
+    }
+
     public Share open(int peer) {
         links++;
         return new Share(peer, allowanceBytes());
@@ -88,7 +93,8 @@ public final class Grants {
     public void used(Share share, long bytes, long wantedBytes, long nowMillis) {
         share.wantedBytes = wantedBytes;
         long targetBytes = targetBytes(share);
-        setWindow(share, Math.clamp(share.windowBytes - bytes, -mostGrantBytes, targetBytes), nowMillis);
+        long mostOwedBytes = overdraftBytes() + mostGrantBytes;
+        setWindow(share, Math.clamp(share.windowBytes - bytes, -mostOwedBytes, targetBytes), nowMillis);
         if (!share.isInLine && share.windowBytes < targetBytes - Math.min(targetBytes / 4, mostGrantBytes)) {
             share.isInLine = true;
             line.add(share);
@@ -100,7 +106,7 @@ public final class Grants {
         if (line.isEmpty()) {
             topUp(share, freeBytes(), nowMillis);
         }
-        return Math.max(0, share.windowBytes);
+        return share.windowBytes;
     }
 
     /** When {@link #grant} next has something to give, or Long.MAX_VALUE. */

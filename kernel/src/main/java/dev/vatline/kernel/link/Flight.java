@@ -12,12 +12,11 @@ final class Flight {
 
     static final long NONE = Long.MIN_VALUE;
 
-    private record Sent(long number, long millis, long lowestSequence, long cost, long overdraft) {}
+    private record Sent(long number, long millis, long lowestSequence, long cost) {}
 
     private final Deque<Sent> packets = new ArrayDeque<>(2);
     private final Total total;
     private long cost;
-    private long overdraft;
     private long countedCost;
 
     Flight(Total total) {
@@ -28,29 +27,18 @@ final class Flight {
         return cost;
     }
 
-    /** The part that was sent beyond the window. */
-    long overdraft() {
-        return overdraft;
-    }
-
     long totalCost() {
         return total.cost;
     }
 
     /** Adds a chunk to a packet, which is the latest. */
-    void add(long number, long nowMillis, Chunk chunk, boolean isOverdraft) {
+    void add(long number, long nowMillis, Chunk chunk) {
         Sent before = !packets.isEmpty() && packets.getLast().number == number
                 ? packets.removeLast()
-                : new Sent(number, nowMillis, Long.MAX_VALUE, 0, 0);
-        long overdrawn = isOverdraft ? chunk.cost() : 0;
+                : new Sent(number, nowMillis, Long.MAX_VALUE, 0);
         packets.add(new Sent(
-                number,
-                nowMillis,
-                Math.min(before.lowestSequence, chunk.firstSequence()),
-                before.cost + chunk.cost(),
-                before.overdraft + overdrawn));
+                number, nowMillis, Math.min(before.lowestSequence, chunk.firstSequence()), before.cost + chunk.cost()));
         cost += chunk.cost();
-        overdraft += overdrawn;
         count(cost);
     }
 
@@ -61,7 +49,6 @@ final class Flight {
             Sent sent = packets.remove();
             sentMillis = sent.millis;
             cost -= sent.cost;
-            overdraft -= sent.overdraft;
         }
         count(cost);
         return sentMillis;

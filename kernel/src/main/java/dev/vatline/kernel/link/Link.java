@@ -54,6 +54,9 @@ final class Link {
     private boolean asks;
     private boolean isBlocked;
 
+    /** Whether light flows have used all that they may borrow. They then wait their turn, so heavy ones are never stopped. */
+    private boolean isOverdrawn;
+
     /** Whether it has said that it waits for a grant, since it last sent a chunk. */
     private boolean hasAsked;
 
@@ -214,7 +217,8 @@ final class Link {
             long queue = isInTurn ? outbox.unsent.next() : SendQueue.SHARED;
             Chunk chunk = outbox.takeChunk(queue, isInTurn);
             chunks.add(chunk);
-            flight.add(lastSent + 1, nowMillis, chunk, !hasRoom());
+            flight.add(lastSent + 1, nowMillis, chunk);
+            isOverdrawn = flight.cost() >= windowBytes + grants.overdraftBytes();
             if (queue != SendQueue.SHARED) {
                 pacer.sent(chunk.cost(), nowMillis);
             }
@@ -227,11 +231,9 @@ final class Link {
         return !outbox.unsent.isEmpty() && hasRoom() && pacer.isReady(nowMillis);
     }
 
-    /** Light flows may overdraw by one allowance while heavy ones wait for the window, or they would wait for a round trip. */
+    /** Light flows may borrow from later grants while heavy ones wait for the window, or they would wait for a round trip. */
     private boolean maySendShared() {
-
-        return outbox.unsent.hasShared()
-                && (hasRoom() || (outbox.unsent.hasOwn() && flight.overdraft() < grants.allowanceBytes()));
+        return outbox.unsent.hasShared() && (hasRoom() || (outbox.unsent.hasOwn() && !isOverdrawn));
     }
 
     private boolean hasRoom() {

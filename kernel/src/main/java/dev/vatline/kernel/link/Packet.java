@@ -23,7 +23,7 @@ record Packet(long number, long wantedBytes, long acknowledged, boolean asks, Re
      * @param highest it has no frame after this one
      * @param received it has every frame up to this one
      * @param passed every frame up to this one has passed its gate
-     * @param windowBytes what may be sent after the packet that it heard
+     * @param windowBytes what may be sent after the packet that it heard, or less than zero if that was overdrawn
      */
     record Report(long heard, long highest, long received, long passed, long windowBytes) {
         void write(Encoder out) {
@@ -35,7 +35,7 @@ record Packet(long number, long wantedBytes, long acknowledged, boolean asks, Re
             long heard = in.amount();
             long highest = in.amount();
             long received = highest - in.amount();
-            return new Report(heard, highest, received, received - in.amount(), in.amount());
+            return new Report(heard, highest, received, received - in.amount(), in.number());
         }
     }
 

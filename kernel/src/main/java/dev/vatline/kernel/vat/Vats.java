@@ -36,7 +36,7 @@ final class Vats implements Mailboxes {
 
     private final int cachedRows;
 
-    /** The length of each inbox whose vat's last slice left it more to do, and their sum. This is not stored. */
+    /** The mail that each vat's last slice left it to do or that has come since, and its sum. This is not stored. */
     private final Map<Long, Long> backlogs = new HashMap<>();
 
     private long runnableMail;
@@ -156,6 +156,10 @@ final class Vats implements Mailboxes {
         Vat vat = edit(id);
         inboxes.push(id, vat.inbox, mail);
         countAnswer(vat, mail, 1);
+        if (vat.isScheduled && allMail.size() > Window.LEAST_BUSY_MAIL) {
+            backlogs.merge(id, 1L, Long::sum);
+            runnableMail++;
+        }
         wake(vat);
         return vat.inbox.tail() - 1;
     }

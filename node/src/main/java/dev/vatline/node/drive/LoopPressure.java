@@ -26,7 +26,11 @@ final class LoopPressure implements Pressure {
     final Portion clientPortion = new Portion();
 
     private final LongSupplier clock;
-    private final BooleanSupplier isStrained;
+    private final BooleanSupplier isLogStrained;
+
+    /** Only clients wait for a link. Vats that did would leave mail unread, and so hold up the links into this kernel. */
+    private final BooleanSupplier isLogOrLinkStrained;
+
     private final Leadership leadership;
     private final Map<Long, KernelDriver.Client> clients;
 
@@ -37,13 +41,14 @@ final class LoopPressure implements Pressure {
 
     LoopPressure(Loop loop, Leadership leadership, Kernel kernel, Map<Long, KernelDriver.Client> clients) {
         clock = loop::steadyNanos;
-        isStrained = () -> leadership.isStrained() || kernel.isLinkBehind();
+        isLogStrained = leadership::isStrained;
+        isLogOrLinkStrained = () -> leadership.isStrained() || kernel.isLinkBehind();
         this.leadership = leadership;
         this.clients = clients;
     }
 
     boolean admitsLargePacket() {
-        return clientPortion.hasRoom(clock, isStrained);
+        return clientPortion.hasRoom(clock, isLogOrLinkStrained);
     }
 
     void sealed(List<Output> outputs) {
@@ -81,7 +86,7 @@ final class LoopPressure implements Pressure {
 
     @Override
     public boolean admitsHeavyWork() {
-        return portion.hasRoom(clock, isStrained);
+        return portion.hasRoom(clock, isLogStrained);
     }
 
     @Override
