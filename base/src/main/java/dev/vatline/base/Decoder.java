@@ -120,13 +120,16 @@ public final class Decoder {
         return Arrays.copyOfRange(buffer, offset - length, offset);
     }
 
-    /** As {@link #bytes}, joined to the first {@code shared} bytes of another array. */
-    public byte[] bytesAfter(byte[] start, int shared) {
+    /** Passes over what {@link #bytes} would copy, and returns its length. It ends at {@link #offset}. */
+    public int skipBytes() {
         int length = length();
-        byte[] joined = Arrays.copyOf(start, shared + length);
-        System.arraycopy(buffer, offset, joined, shared, length);
         offset += length;
-        return joined;
+        return length;
+    }
+
+    /** How far into its array it has read. */
+    public int offset() {
+        return offset;
     }
 
     public String text() {

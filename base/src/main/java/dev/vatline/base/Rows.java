@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * All that a kernel remembers: ordered keys and their values. Reads see every earlier write, committed or not. The
  * driver commits the writes between two seals as one batch.
  *
- * <p>Keys sort as unsigned bytes. A key's first byte is its space, and a scan stays within one space. Neither side
- * changes an array after handing it over.
+ * <p>Keys sort as unsigned bytes. A key's first byte is its space, and a scan stays within one space. Space 255 is
+ * reserved. Neither side changes an array after handing it over.
  */
 public interface Rows {
     /** One key and its value. */

@@ -47,10 +47,11 @@ class DecoderTest {
     }
 
     @Test
-    void bytesCanContinueTheStartOfOthers() {
+    void bytesCanBeFoundWithoutACopy() {
         Decoder in = new Decoder(new Encoder().bytes(new byte[] {7, 8}).tag(9).finish());
 
-        assertThat(in.bytesAfter(new byte[] {1, 2, 3, 4}, 3)).containsExactly(1, 2, 3, 7, 8);
+        assertThat(in.skipBytes()).isEqualTo(2);
+        assertThat(in.offset()).isEqualTo(3);
         assertThat(in.tag()).isEqualTo(9);
     }
 

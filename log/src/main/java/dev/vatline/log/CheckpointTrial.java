@@ -90,7 +90,7 @@ public final class CheckpointTrial {
     private static void run(RealDisk data) {
         data.delete(FOLDER);
         try (Checkpoint checkpoint = new RocksCheckpoints().open(data.folder(FOLDER))) {
-            checkpoint.write(List.of(Mark.origin(List.of(0)).toChange()));
+            checkpoint.write(List.of(Mark.origin(List.of(0)).toCell()));
             Mark.of(checkpoint);
         } finally {
             data.delete(FOLDER);

@@ -50,7 +50,7 @@ final class DiskTrouble {
             }
             storage.requireRoom(identity.group(), unfinishedBytes, tuning);
         }
-        return new Recovery(scope, storage, identity, checkpointDamage, hasFailedRead);
+        return new Recovery(scope, storage, identity, tuning, checkpointDamage, hasFailedRead);
     }
 
     void clear() {

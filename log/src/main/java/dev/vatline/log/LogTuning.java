@@ -15,10 +15,20 @@ public record LogTuning(long overlayBytes, long checkpointBytes, long segmentByt
     /** So small that a few hundred writes bring checkpoints, trimming, snapshots and batches in several parts. */
     public static final LogTuning TINY = new LogTuning(16 << 10, 16 << 10, 8 << 10, 16 << 10, 2 << 10);
 
-    /** The defaults, with overlays that together stay within a quarter of the heap. */
+    /** The defaults, with overlays and resident rows that together usually take less than a sixth of the heap. */
     public static LogTuning forHeap(long heapBytes, int replicas) {
-        long overlayBytes = Math.clamp(heapBytes / 8 / Math.max(1, replicas), 1L << 20, 64L << 20);
+        long overlayBytes = Math.clamp(heapBytes / 16 / Math.max(1, replicas), 1L << 20, 64L << 20);
         return new LogTuning(
                 overlayBytes, DEFAULT.checkpointBytes, DEFAULT.segmentBytes, DEFAULT.retainedBytes, DEFAULT.partBytes);
+    }
+
+    /** Heap for the rows that stay in memory after a checkpoint; up to three times this while one is being written. */
+    public long residentBytes() {
+        return overlayBytes + overlayBytes / 2;
+    }
+
+    /** A larger row never stays in memory after a checkpoint. */
+    public int largestResidentRowBytes() {
+        return (int) Math.min(overlayBytes / 128, 4 << 10);
     }
 }

@@ -91,8 +91,7 @@ final class Member {
         log = writer.log();
         store = new Store(
                 scope,
-                recovery.checkpoint(),
-                recovery.mark(),
+                recovery.takeRows(),
                 () -> recovery.openCheckpoint(generation),
                 context.tuning(),
                 context.random(),

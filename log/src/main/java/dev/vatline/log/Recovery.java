@@ -11,6 +11,7 @@ import dev.vatline.log.store.Checkpoints;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Drafts;
 import dev.vatline.log.store.Mark;
+import dev.vatline.log.store.SavedRows;
 import dev.vatline.platform.disk.Disk;
 import dev.vatline.platform.disk.UnreadableException;
 import java.util.List;
@@ -31,10 +32,11 @@ final class Recovery {
 
     private final Scope scope;
     private final Storage storage;
+    private final LogTuning tuning;
     private final Disk folder;
 
     private long generation;
-    private @Nullable Checkpoint checkpoint;
+    private @Nullable SavedRows saved;
     private Mark mark;
     private LogFiles files;
     private String checkpointDamage;
@@ -47,9 +49,10 @@ final class Recovery {
      * @param checkpointDamage damage that was met while the checkpoint was in use, or empty
      * @param hasFailedRead whether a read has failed, so that all of the checkpoint must be read to see if one still does
      */
-    Recovery(Scope scope, Storage storage, Replica.Identity identity, String checkpointDamage, boolean hasFailedRead) {
+    Recovery(Scope scope, Storage storage, Replica.Identity identity, LogTuning tuning, String checkpointDamage, boolean hasFailedRead) {
         this.scope = scope;
         this.storage = storage;
+        this.tuning = tuning;
         this.checkpointDamage = checkpointDamage;
         this.folder = storage.folder(identity.group());
         this.mark = Mark.origin(identity.founders());
@@ -106,18 +109,15 @@ final class Recovery {
         return files;
     }
 
-    Mark mark() {
-        return mark;
-    }
-
     long generation() {
         return generation;
     }
 
-    /** Null until it has been adopted. */
-    @Nullable
-    Checkpoint checkpoint() {
-        return checkpoint;
+    /** Only once it has been adopted, and only once, so that rows which the store replaces can leave the heap. */
+    SavedRows takeRows() {
+        SavedRows taken = saved != null ? saved : SavedRows.none(mark);
+        saved = null;
+        return taken;
     }
 
     /** What is wrong, or empty. */
@@ -158,7 +158,7 @@ final class Recovery {
         // This makes what was read of it durable, so it comes before any of the log is deleted.
         if (hasCheckpoint()) {
             requireSameMark();
-            checkpoint = openCheckpoint(generation);
+            saved = SavedRows.load(openCheckpoint(generation), mark, tuning);
         }
         files.adopt(generation, pledge, salt);
         otherCheckpoints().forEach(folder::delete);

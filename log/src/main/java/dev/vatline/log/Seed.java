@@ -72,7 +72,7 @@ public final class Seed implements AutoCloseable {
     /** Makes it a whole replica. The salt is a random number. */
     public void finish(List<Integer> founders, long salt) {
         write();
-        checkpoint.write(List.of(new Mark(POSITION, Members.founders(founders), spaces).toChange()));
+        checkpoint.write(List.of(new Mark(POSITION, Members.founders(founders), spaces).toCell()));
         LogFiles.begin(folder, group, GENERATION, POSITION, salt);
     }
 

@@ -96,11 +96,11 @@ final class RealDiskTest {
 
     /** Its last record is that of a new table, or of a compaction. */
     @ParameterizedTest
-    @ValueSource(ints = {20, 40, 60, 80})
+    @ValueSource(ints = {30, 45, 60, 80})
     void aManifestThatIsOneByteShortCostsNoTable(int batches) throws IOException {
         try (RealReplica replica = RealReplica.alone(folder, SMALL)) {
             write(replica, batches);
-            replica.await(status -> status.checkpointIndex() > 0 && status.logBytes() < 400 << 10);
+            replica.await(status -> status.checkpointIndex() > 1 && status.logBytes() < 400 << 10);
         }
         Path checkpoint = folder.resolve("replica-0/checkpoint-1");
         Path manifest = checkpoint.resolve(
@@ -251,7 +251,8 @@ final class RealDiskTest {
             assertThat(files).isNotEmpty();
             for (Path file : files) {
                 byte[] bytes = Files.readAllBytes(file);
-                bytes[Math.min(bytes.length / 2, 5000)] ^= 1;
+                // This process has each table's first block in its cache. A log's file may end in zeros.
+                bytes[kind.equals(".sst") ? bytes.length / 2 : Math.min(bytes.length / 2, 5000)] ^= 1;
                 Files.write(file, bytes);
             }
         }

@@ -5,6 +5,7 @@ import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Peers;
 import dev.vatline.log.store.Batch;
+import dev.vatline.log.store.Cell;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import java.util.ArrayList;
@@ -34,8 +35,6 @@ public final class SnapshotReceiver {
         /** Replaces the replica's rows and log with a finished snapshot, and returns false if it is no longer needed. */
         boolean install(long generation, Mark mark);
     }
-
-    private record Written(byte[] key, byte @Nullable [] value) implements Checkpoint.Change {}
 
     private final Scope scope;
     private final Peers peers;
@@ -82,7 +81,7 @@ public final class SnapshotReceiver {
         final long generation = destination.newGeneration();
         long heardNanos;
         private final Map<Long, SnapshotPart> early = new HashMap<>();
-        private final List<Written> markRow = new ArrayList<>();
+        private final List<Cell> markRow = new ArrayList<>();
         private List<byte[]> parts = new ArrayList<>();
         private @Nullable Checkpoint checkpoint;
         private long taken;
@@ -137,9 +136,9 @@ public final class SnapshotReceiver {
         }
 
         /** The mark comes first and is written last. A checkpoint that loses its last writes then has none. */
-        private List<Written> rowsOf(List<byte[]> batch) {
-            List<Written> rows = new ArrayList<>();
-            Batch.read(batch, (key, value, _) -> (key.length == 0 ? markRow : rows).add(new Written(key, value)));
+        private List<Cell> rowsOf(List<byte[]> batch) {
+            List<Cell> rows = new ArrayList<>();
+            Batch.read(batch, cell -> (cell.key().length == 0 ? markRow : rows).add(cell.detached()));
             return rows;
         }
 
@@ -153,7 +152,7 @@ public final class SnapshotReceiver {
         }
 
         /** @param source runs away from the loop */
-        private void write(Supplier<List<Written>> source, Runnable then) {
+        private void write(Supplier<List<Cell>> source, Runnable then) {
             Checkpoint existing = checkpoint;
             isWriting = true;
             scope.compute(
@@ -168,7 +167,7 @@ public final class SnapshotReceiver {
                     });
         }
 
-        private static Checkpoint write(List<Written> rows, Checkpoint checkpoint) {
+        private static Checkpoint write(List<Cell> rows, Checkpoint checkpoint) {
             if (!rows.isEmpty()) {
                 checkpoint.write(rows);
             }

@@ -4,52 +4,102 @@ import dev.vatline.base.Hashes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A key's latest change within one {@link Layer}. It is its own key in that layer's tables. */
-final class Cell implements Checkpoint.Change, Comparable<Cell> {
-    private final byte[] key;
-    private final int hash;
-    byte @Nullable [] value;
+/** A row or its deletion. Its key and value are ranges of arrays that may hold much else, so making one copies nothing. */
+public final class Cell implements Checkpoint.Change, Comparable<Cell> {
+    /** What a cell with arrays of its own takes, besides their contents. */
+    static final int HEAP_BYTES = 80;
 
-    /** Whether the layers beneath are known to have no such row. */
+    byte[] keys;
+    int keyFrom;
+    int keyTo;
+
+    /** Null for a deletion. */
+    byte @Nullable [] values;
+
+    int valueFrom;
+    int valueTo;
+
+    /** Whether there is known to be no older row with this key beneath it. */
     boolean isFresh;
 
-    Cell(byte[] key) {
-        this.key = key;
-        this.hash = Hashes.of(key, 0, key.length);
+    /** A deletion, until it is given a value. */
+    Cell(byte[] keys, int keyFrom, int keyTo, boolean isFresh) {
+        this.keys = keys;
+        this.keyFrom = keyFrom;
+        this.keyTo = keyTo;
+        this.isFresh = isFresh;
     }
 
-    Cell(Cell original) {
-        key = original.key;
-        hash = original.hash;
-        value = original.value;
+    Cell(byte[] key, byte @Nullable [] value, boolean isFresh) {
+        this(key, 0, key.length, isFresh);
+        setValue(value, 0, value == null ? 0 : value.length);
+    }
+
+    /** One to search with, or a deletion. */
+    Cell(byte[] key) {
+        this(key, null, false);
     }
 
     @Override
     public byte[] key() {
-        return key;
+        return keyLength() == keys.length ? keys : detachedKey();
     }
 
     @Override
     public byte @Nullable [] value() {
-        return value;
-    }
-
-    int space() {
-        return key[0] & 0xFF;
+        return values == null || valueLength() == values.length ? values : Arrays.copyOfRange(values, valueFrom, valueTo);
     }
 
     @Override
     public int compareTo(Cell other) {
-        return Arrays.compareUnsigned(key, other.key);
+        return Arrays.compareUnsigned(keys, keyFrom, keyTo, other.keys, other.keyFrom, other.keyTo);
     }
 
-    @Override
-    public boolean equals(@Nullable Object other) {
-        return other instanceof Cell cell && Arrays.equals(key, cell.key);
+    /** The same, in arrays that will not change. */
+    public Cell detached() {
+        return new Cell(detachedKey(), value(), isFresh);
     }
 
-    @Override
-    public int hashCode() {
-        return hash;
+    byte[] detachedKey() {
+        return Arrays.copyOfRange(keys, keyFrom, keyTo);
+    }
+
+    void setValue(byte @Nullable [] array, int from, int to) {
+        values = array;
+        valueFrom = from;
+        valueTo = to;
+    }
+
+    Cell withFreshness(boolean fresh) {
+        if (fresh == isFresh) {
+            return this;
+        }
+        Cell copy = new Cell(keys, keyFrom, keyTo, fresh);
+        copy.setValue(values, valueFrom, valueTo);
+        return copy;
+    }
+
+    Cell deletion() {
+        return new Cell(keys, keyFrom, keyTo, false);
+    }
+
+    boolean isDeletion() {
+        return values == null;
+    }
+
+    int space() {
+        return keys[keyFrom] & 0xFF;
+    }
+
+    int keyLength() {
+        return keyTo - keyFrom;
+    }
+
+    int valueLength() {
+        return valueTo - valueFrom;
+    }
+
+    int keyHash() {
+        return Hashes.of(keys, keyFrom, keyTo);
     }
 }

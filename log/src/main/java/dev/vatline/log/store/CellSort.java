@@ -1,7 +1,6 @@
 package dev.vatline.log.store;
 
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.stream.IntStream;
 
 /**
@@ -14,12 +13,11 @@ final class CellSort {
 
     private CellSort() {}
 
-    static Cell[] sorted(Collection<Cell> unsorted) {
-        Cell[] cells = unsorted.toArray(Cell[]::new);
+    static Cell[] sorted(Cell[] cells) {
         int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(cells.length);
         int[] positions = varyingPositions(cells, (Long.SIZE - 1 - indexBits) / Byte.SIZE);
         long[] ranks = new long[cells.length];
-        Arrays.setAll(ranks, index -> pick(cells[index].key(), positions) << indexBits | index);
+        Arrays.setAll(ranks, index -> pick(cells[index], positions) << indexBits | index);
         Arrays.sort(ranks);
 
         Cell[] sorted = new Cell[cells.length];
@@ -36,9 +34,11 @@ final class CellSort {
     private static int[] varyingPositions(Cell[] cells, int limit) {
         byte[] first = Arrays.copyOf(cells.length == 0 ? new byte[0] : cells[0].key(), HEAD_BYTES);
         boolean[] varies = new boolean[HEAD_BYTES];
+        int longest = Math.min(HEAD_BYTES, cells.length == 0 ? 0 : cells[0].keyLength());
         for (Cell cell : cells) {
-            for (int position = 0; position < HEAD_BYTES; position++) {
-                varies[position] |= byteAt(cell.key(), position) != first[position];
+            longest = Math.clamp(cell.keyLength(), longest, HEAD_BYTES);
+            for (int position = 0; position < longest; position++) {
+                varies[position] |= byteAt(cell, position) != first[position];
             }
         }
         return IntStream.range(0, HEAD_BYTES)
@@ -47,7 +47,7 @@ final class CellSort {
                 .toArray();
     }
 
-    private static long pick(byte[] key, int[] positions) {
+    private static long pick(Cell key, int[] positions) {
         long picked = 0;
         for (int position : positions) {
             picked = picked << Byte.SIZE | (byteAt(key, position) & 0xFF);
@@ -56,7 +56,7 @@ final class CellSort {
     }
 
     /** A short key is padded with zeros, which can make a tie but never a wrong order. */
-    private static byte byteAt(byte[] key, int position) {
-        return position < key.length ? key[position] : 0;
+    private static byte byteAt(Cell key, int position) {
+        return position < key.keyLength() ? key.keys[key.keyFrom + position] : 0;
     }
 }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Gaps {
     private record Gap(byte[] from, byte[] to) {
-        boolean contains(byte[] key) {
-            return Arrays.compareUnsigned(key, from) >= 0 && Arrays.compareUnsigned(key, to) < 0;
+        boolean contains(Cell key) {
+            return key.compareTo(new Cell(from)) >= 0 && key.compareTo(new Cell(to)) < 0;
         }
     }
 
@@ -19,7 +19,7 @@ final class Gaps {
     /** The lowest key from {@code from} on that could have a row. */
     byte[] skip(byte[] from) {
         Gap gap = gaps[from[0] & 0xFF];
-        return gap != null && gap.contains(from) ? gap.to : from;
+        return gap != null && gap.contains(new Cell(from)) ? gap.to : from;
     }
 
     /** Notes that there is no row with {@code from <= key < to}. */
@@ -27,10 +27,10 @@ final class Gaps {
         gaps[from[0] & 0xFF] = new Gap(from, to);
     }
 
-    void written(byte[] key) {
-        Gap gap = gaps[key[0] & 0xFF];
-        if (gap != null && gap.contains(key)) {
-            found(gap.from, key);
+    void written(Cell row) {
+        Gap gap = gaps[row.space()];
+        if (gap != null && gap.contains(row)) {
+            found(gap.from, row.detachedKey());
         }
     }
 

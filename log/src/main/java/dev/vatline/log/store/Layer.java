@@ -1,132 +1,91 @@
 package dev.vatline.log.store;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that changed between two checkpoints. A space is put in order only if somebody scans it. */
+/** The rows that changed between two checkpoints. One that came and went in that time leaves nothing here. */
 final class Layer {
-    /** A cell, its two arrays' headers, and its places in a hash table and perhaps a tree. */
-    static final int CELL_BYTES = 128;
-
-    private static final int MOST_UNSCANNED_LAYERS = 4;
-
-    private static final class Space {
-        final HashMap<Cell, Cell> cells = new HashMap<>();
-
-        @Nullable
-        TreeSet<Cell> ordered;
-
-        int unscannedLayers;
-    }
-
-    private final @Nullable Space[] spaces = new Space[256];
-    private long heapBytes;
+    private final @Nullable CellTable[] tables = new CellTable[Store.SPACES];
+    private final RowArena arena;
+    private long tableBytes;
     private boolean hasDeletions;
 
-    /** An empty layer that keeps in order what this one does, since sorting a full space stalls its loop. */
+    Layer() {
+        this(new RowArena());
+    }
+
+    private Layer(RowArena arena) {
+        this.arena = arena;
+    }
+
+    /** The empty layer that follows this one. */
     Layer successor() {
         Layer next = new Layer();
-        for (int number = 0; number < spaces.length; number++) {
-            Space space = spaces[number];
-            if (space != null && space.ordered != null && space.unscannedLayers < MOST_UNSCANNED_LAYERS) {
-                next.space(number).ordered = new TreeSet<>();
-                next.space(number).unscannedLayers = space.unscannedLayers + 1;
-            }
+        for (int space = 0; space < tables.length; space++) {
+            CellTable table = tables[space];
+            next.tables[space] = table == null ? null : table.successor(next.arena);
         }
         return next;
     }
 
+    /** The layer as it is now, for another thread to read. */
+    Layer copy() {
+        Layer copy = new Layer(arena.copy());
+        for (int space = 0; space < tables.length; space++) {
+            CellTable table = tables[space];
+            copy.tables[space] = table == null ? null : table.copy(copy.arena);
+        }
+        return copy;
+    }
+
     long heapBytes() {
-        return heapBytes;
+        return arena.heapBytes() + tableBytes;
     }
 
     boolean hasDeletions() {
         return hasDeletions;
     }
 
-    boolean hasSpace(int number) {
-        Space space = spaces[number];
-        return space != null && !space.cells.isEmpty();
+    boolean hasSpace(int space) {
+        CellTable table = tables[space];
+        return table != null && !table.isEmpty();
     }
 
+    /** The cell is good until the next write. */
     @Nullable
     Cell find(Cell probe) {
-        Space space = spaces[probe.space()];
-        return space == null ? null : space.cells.get(probe);
+        CellTable table = tables[probe.space()];
+        return table == null ? null : table.find(probe);
     }
 
-    /** @param isAbsentBeneath whether the layers beneath are known to lack the row, unless this one has deleted it */
-    void write(Cell change, byte @Nullable [] value, boolean isAbsentBeneath) {
-        Space space = space(change.space());
-        Cell cell = space.cells.putIfAbsent(change, change);
-        if (cell == null) {
-            cell = change;
-            cell.isFresh = isAbsentBeneath;
-            if (space.ordered != null) {
-                space.ordered.add(cell);
-            }
-        } else {
-            heapBytes -= bytesOf(cell);
+    /** As {@link CellTable#write}. */
+    void write(Cell change, boolean isAbsentBeneath) {
+        CellTable table = tables[change.space()];
+        if (table == null) {
+            table = new CellTable(arena);
+            tables[change.space()] = table;
         }
-        cell.value = value;
-        if (value == null && cell.isFresh) {
-            space.cells.remove(cell);
-            if (space.ordered != null) {
-                space.ordered.remove(cell);
-            }
-        } else {
-            heapBytes += bytesOf(cell);
-            hasDeletions |= value == null;
-        }
+        tableBytes -= table.heapBytes();
+        hasDeletions |= table.write(change, isAbsentBeneath);
+        tableBytes += table.heapBytes();
     }
 
-    Iterator<Cell> scan(byte[] from, byte[] to, boolean descending) {
-        Space space = space(from[0] & 0xFF);
-        if (space.ordered == null) {
-            space.ordered = new TreeSet<>(Arrays.asList(CellSort.sorted(space.cells.values())));
+    /** The cells are good until the next write. */
+    Iterator<Cell> scan(Cell from, Cell to, boolean descending) {
+        CellTable table = tables[from.space()];
+        if (table == null) {
+            return Collections.emptyIterator();
         }
-        space.unscannedLayers = 0;
-        NavigableSet<Cell> range = space.ordered.subSet(new Cell(from), true, new Cell(to), false);
-        return descending ? range.descendingIterator() : range.iterator();
+        tableBytes -= table.heapBytes();
+        Iterator<Cell> cells = table.scan(from, to, descending);
+        tableBytes += table.heapBytes();
+        return cells;
     }
 
-    /** Adds every cell, in order. Another thread may call this once the layer is no longer written. */
-    void addSortedTo(List<Cell> all) {
-        for (Space space : spaces) {
-            if (space != null) {
-                Collections.addAll(all, CellSort.sorted(space.cells.values()));
-            }
-        }
-    }
-
-    /** The cells as they are now, in no order. Their keys and values are shared, since those never change. */
-    List<Cell> copyCells() {
-        List<Cell> copies = new ArrayList<>();
-        for (Space space : spaces) {
-            if (space != null) {
-                space.cells.values().forEach(cell -> copies.add(new Cell(cell)));
-            }
-        }
-        return copies;
-    }
-
-    private Space space(int number) {
-        Space space = spaces[number];
-        if (space == null) {
-            space = new Space();
-            spaces[number] = space;
-        }
-        return space;
-    }
-
-    private static long bytesOf(Cell cell) {
-        return (long) CELL_BYTES + cell.key().length + (cell.value == null ? 0 : cell.value.length);
+    /** Another thread may call this once the layer is no longer written. */
+    Cell[] sorted(int space) {
+        CellTable table = tables[space];
+        return table == null ? new Cell[0] : table.sorted();
     }
 }

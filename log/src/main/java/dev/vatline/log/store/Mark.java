@@ -14,12 +14,18 @@ import org.jspecify.annotations.Nullable;
  * What a checkpoint says of itself. It is the row with the empty key, so it changes with the other rows in one step.
  *
  * @param position the last entry whose writes it holds
- * @param spaces those in which it may have rows
+ * @param spaces those in which it may have rows that are not resident
  */
-public record Mark(Position position, Members members, BitSet spaces) {
+public record Mark(Position position, Members members, BitSet spaces, Runs runs) {
     static final byte[] KEY = {};
 
-    private static final int VERSION = 1;
+    /** Format 1 has no resident rows. */
+    private static final int VERSION = 2;
+
+    /** For a checkpoint with no resident rows. */
+    public Mark(Position position, Members members, BitSet spaces) {
+        this(position, members, spaces, Runs.NONE);
+    }
 
     /** The mark of a replica that has no checkpoint yet. */
     public static Mark origin(List<Integer> founders) {
@@ -34,21 +40,19 @@ public record Mark(Position position, Members members, BitSet spaces) {
         }
         Decoder in = new Decoder(bytes);
         long version = in.number();
-        if (version != VERSION) {
-            String message = "the checkpoint is in format " + version + ", and this release reads format " + VERSION;
+        if (version < 1 || version > VERSION) {
+            String message = "the checkpoint is in format " + version + ", and this release reads up to format " + VERSION;
             throw new UncheckedIOException(message, new IOException(message));
         }
-        return new Mark(Position.decode(in), Members.decode(in), BitSet.valueOf(in.bytes()));
+        return new Mark(Position.decode(in), Members.decode(in), BitSet.valueOf(in.bytes()), version == 1 ? Runs.NONE : Runs.decode(in));
     }
 
-    public Checkpoint.Change toChange() {
-        return toCell();
-    }
-
-    Cell toCell() {
-        Cell cell = new Cell(KEY);
+    public Cell toCell() {
         Encoder out = members.encode(position.encode(new Encoder().number(VERSION)));
-        cell.value = out.bytes(spaces.toByteArray()).finish();
-        return cell;
+        return new Cell(KEY, runs.encode(out.bytes(spaces.toByteArray())).finish(), false);
+    }
+
+    Mark with(BitSet newSpaces, Runs newRuns) {
+        return new Mark(position, members, newSpaces, newRuns);
     }
 }

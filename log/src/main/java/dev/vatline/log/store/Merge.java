@@ -2,9 +2,12 @@ package dev.vatline.log.store;
 
 import dev.vatline.base.Rows.Row;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +19,43 @@ final class Merge {
         @Nullable
         Cell head;
 
+        /** Whether the head's key has been decided. A source is not read further until it must be. */
+        boolean isUsed = true;
+
         Source(Supplier<@Nullable Cell> cells) {
             this.cells = cells;
         }
     }
 
-    private final List<Source> sources = new ArrayList<>(3);
-    private final Comparator<Cell> order;
+    private final List<Source> sources = new ArrayList<>(4);
+    private final boolean descending;
 
     Merge(boolean descending) {
-        order = descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
+        this.descending = descending;
+    }
+
+    /** Joins parts, and asks for each only when it is needed. */
+    static Iterator<Cell> oneAfterAnother(int parts, IntFunction<Iterator<Cell>> opener) {
+        return new Iterator<>() {
+            private Iterator<Cell> part = Collections.emptyIterator();
+            private int opened;
+
+            @Override
+            public boolean hasNext() {
+                while (!part.hasNext() && opened < parts) {
+                    part = opener.apply(opened++);
+                }
+                return part.hasNext();
+            }
+
+            @Override
+            public Cell next() {
+                if (!hasNext()) {
+                    throw new NoSuchElementException();
+                }
+                return part.next();
+            }
+        };
     }
 
     /** Adds a layer beneath those already added. */
@@ -33,42 +63,55 @@ final class Merge {
         sources.add(new Source(() -> cells.hasNext() ? cells.next() : null));
     }
 
+    /** As the other, but without the log's own space. */
     void add(Checkpoint.Cursor cursor) {
         sources.add(new Source(() -> {
             Row row = cursor.next();
-            if (row == null) {
-                return null;
-            }
-            Cell cell = new Cell(row.key());
-            cell.value = row.value();
-            return cell;
+            return row == null || (row.key()[0] & 0xFF) == Store.OWN_SPACE ? null : new Cell(row.key(), row.value(), false);
         }));
     }
 
     List<Row> take(int limit, long valueBytes) {
         List<Row> rows = new ArrayList<>();
         long room = valueBytes;
-        Cell cell = null;
-        while (rows.size() < limit && (cell = next(cell)) != null) {
-            if (cell.value != null) {
-                rows.add(new Row(cell.key(), room > 0 ? cell.value : new byte[0]));
-                room -= cell.value.length;
-            }
+        for (Cell row; rows.size() < limit && (row = nextRow()) != null; room -= row.valueLength()) {
+            rows.add(new Row(row.key(), room > 0 ? Objects.requireNonNull(row.value()) : new byte[0]));
         }
         return rows;
     }
 
-    /** The cell after the one that was last returned, which may be a deletion. */
+    /** The next cell that is not a deletion, or null at the end. */
     @Nullable
-    Cell next(@Nullable Cell previous) {
+    Cell nextRow() {
+        Cell cell = next();
+        while (cell != null && cell.isDeletion()) {
+            cell = next();
+        }
+        return cell;
+    }
+
+    private @Nullable Cell next() {
         Cell best = null;
-        for (Source source : sources) {
-            if (previous == null || previous.equals(source.head)) {
+        // A bit for each source whose head has the best key.
+        int tied = 0;
+        for (int index = 0; index < sources.size(); index++) {
+            Source source = sources.get(index);
+            if (source.isUsed) {
                 source.head = source.cells.get();
+                source.isUsed = false;
             }
-            if (source.head != null && (best == null || order.compare(source.head, best) < 0)) {
-                best = source.head;
+            Cell head = source.head;
+            if (head != null) {
+                int order = best == null ? -1 : descending ? best.compareTo(head) : head.compareTo(best);
+                if (order < 0) {
+                    best = head;
+                    tied = 0;
+                }
+                tied |= order <= 0 ? 1 << index : 0;
             }
+        }
+        for (; tied != 0; tied &= tied - 1) {
+            sources.get(Integer.numberOfTrailingZeros(tied)).isUsed = true;
         }
         return best;
     }

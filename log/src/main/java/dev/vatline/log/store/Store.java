@@ -5,21 +5,23 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Position;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's rows, in up to three layers: the one being written, a frozen one on its way to the checkpoint, and the
- * checkpoint. A leader writes here before its batches commit, so a frozen layer is saved only once they have.
+ * A replica's rows: the layer being written, perhaps a frozen one on its way to the checkpoint, and the {@link SavedRows}
+ * beneath them. A leader writes here before its batches commit, so a frozen layer is saved only once they have.
  */
 public final class Store {
+    /** The last space is the log's own. Writes to it are ignored, and it has no rows. */
+    public static final int OWN_SPACE = 0xFF;
+
+    static final int SPACES = OWN_SPACE + 1;
+
     /** What an entry costs to keep and to replay, counted as bytes of log. */
     private static final int ENTRY_BYTES = 512;
 
@@ -28,7 +30,7 @@ public final class Store {
 
     private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private record Frozen(Layer layer, Mark mark) {}
+    private record Frozen(Layer layer, Position position, Members members) {}
 
     private final Scope scope;
     private final Supplier<Checkpoint> opener;
@@ -36,11 +38,9 @@ public final class Store {
     private final RandomGenerator random;
     private final Runnable onSaved;
     private final Gaps gaps = new Gaps();
-    private final Tails tails;
     private Layer active = new Layer();
     private @Nullable Frozen frozen;
-    private @Nullable Checkpoint checkpoint;
-    private Mark mark;
+    private SavedRows saved;
     private double dueShare;
     private long loggedBytes;
     private long frozenNanos;
@@ -50,54 +50,51 @@ public final class Store {
     /** @param opener makes the checkpoint when it is first needed, if there is none; it may block */
     public Store(
             Scope scope,
-            @Nullable Checkpoint checkpoint,
-            Mark mark,
+            SavedRows saved,
             Supplier<Checkpoint> opener,
             LogTuning tuning,
             RandomGenerator random,
             Runnable onSaved) {
         this.scope = scope;
-        this.checkpoint = checkpoint;
-        this.mark = mark;
+        this.saved = saved;
         this.opener = opener;
         this.tuning = tuning;
         this.random = random;
         this.dueShare = drawDueShare();
         this.onSaved = onSaved;
-        this.tails = new Tails(tuning.overlayBytes(), this::writeToLayer);
         this.frozenNanos = scope.nowNanos();
         this.tidiedNanos = frozenNanos;
     }
 
     public @Nullable Checkpoint checkpoint() {
-        return checkpoint;
+        return saved.checkpoint;
     }
 
     /** The last entry that the checkpoint is known to hold. */
     public long checkpointIndex() {
-        return mark.position().index();
+        return saved.mark.position().index();
     }
 
     public byte @Nullable [] get(byte[] key) {
         Cell probe = new Cell(key);
-        Cell cell = tails.find(key);
-        if (cell == null) {
-            cell = active.find(probe);
-        }
+        Cell cell = active.find(probe);
         if (cell == null && frozen != null) {
             cell = frozen.layer.find(probe);
         }
-        if (cell != null) {
-            return cell.value;
+        if (cell == null) {
+            cell = saved.resident.space(probe.space()).find(probe);
         }
-        return checkpoint != null && mark.spaces().get(probe.space()) ? checkpoint.get(key) : null;
+        if (cell != null) {
+            return cell.value();
+        }
+        Checkpoint disk = saved.diskFor(probe.space());
+        return disk == null ? null : disk.get(key);
     }
 
     /** Once the values have come to {@code valueBytes}, further rows have empty ones. */
     public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
-        tails.settle(from[0] & 0xFF);
         byte[] start = gaps.skip(from);
-        if (limit <= 0 || start[0] != from[0] || Arrays.compareUnsigned(start, to) >= 0) {
+        if (limit <= 0 || (from[0] & 0xFF) == OWN_SPACE || start[0] != from[0] || Arrays.compareUnsigned(start, to) >= 0) {
             return List.of();
         }
         byte[] end = to[0] == from[0] ? to : new byte[] {(byte) (from[0] + 1)};
@@ -110,20 +107,18 @@ public final class Store {
 
     /** Writes a row, or deletes it if the value is null. */
     public void write(byte[] key, byte @Nullable [] value, boolean isInsert) {
-        tails.write(key, value, isInsert);
+        write(new Cell(key, value, isInsert));
     }
 
     public View view() {
-        tails.settle();
-        return new View(scope, active, frozen == null ? null : frozen.layer, checkpoint);
+        return new View(scope, frozen == null ? List.of(active.copy()) : List.of(active.copy(), frozen.layer), saved);
     }
 
     public void tick() {
         if (scope.nowNanos() - tidiedNanos >= TIDY_NANOS) {
             tidiedNanos = scope.nowNanos();
-            tails.settle();
-            if (checkpoint != null) {
-                checkpoint.tidy();
+            if (saved.checkpoint != null) {
+                saved.checkpoint.tidy();
             }
         }
     }
@@ -136,7 +131,7 @@ public final class Store {
     public boolean shouldFreeze() {
         return frozen == null
                 && (isLayerPast(dueShare)
-                        || (checkpoint != null
+                        || (saved.checkpoint != null
                                 && active.hasDeletions()
                                 && scope.nowNanos() - frozenNanos > dueShare * DELETION_NANOS));
     }
@@ -153,10 +148,7 @@ public final class Store {
 
     /** Ends the layer being written, which must hold exactly the batches up to {@code position}. */
     public void freeze(Position position, Members members) {
-        tails.settle();
-        BitSet spaces = (BitSet) mark.spaces().clone();
-        IntStream.range(0, 256).filter(active::hasSpace).forEach(spaces::set);
-        frozen = new Frozen(active, new Mark(position, members, spaces));
+        frozen = new Frozen(active, position, members);
         frozenNanos = scope.nowNanos();
         dueShare = drawDueShare();
         active = active.successor();
@@ -166,14 +158,13 @@ public final class Store {
     /** Starts to save the frozen layer, if all of it has committed. */
     public void committed(long index) {
         Frozen saving = frozen;
-        if (saving == null || isSaving || saving.mark.position().index() > index) {
+        if (saving == null || isSaving || saving.position.index() > index) {
             return;
         }
         isSaving = true;
-        Checkpoint existing = checkpoint;
-        scope.compute(() -> save(saving, existing != null ? existing : opener.get()), saved -> {
-            checkpoint = saved;
-            mark = saving.mark;
+        SavedRows before = saved;
+        scope.compute(() -> save(saving, before), after -> {
+            saved = after;
             frozen = null;
             isSaving = false;
             onSaved.run();
@@ -184,18 +175,19 @@ public final class Store {
     public long rollBack() {
         active = new Layer();
         loggedBytes = 0;
-        tails.clear();
         gaps.clear();
         frozen = isSaving ? frozen : null;
-        return frozen == null ? checkpointIndex() : frozen.mark.position().index();
+        return frozen == null ? checkpointIndex() : frozen.position.index();
     }
 
-    private void writeToLayer(byte[] key, byte @Nullable [] value, boolean isInsert) {
-        Cell cell = new Cell(key);
-        Mark beneath = frozen == null ? mark : frozen.mark;
-        active.write(cell, value, isInsert || !beneath.spaces().get(cell.space()));
-        if (value != null) {
-            gaps.written(key);
+    void write(Cell change) {
+        int space = change.space();
+        if (space == OWN_SPACE) {
+            return;
+        }
+        active.write(change, change.isFresh || !(saved.hasSpace(space) || (frozen != null && frozen.layer.hasSpace(space))));
+        if (!change.isDeletion()) {
+            gaps.written(change);
         }
     }
 
@@ -208,31 +200,31 @@ public final class Store {
     }
 
     private boolean isLayerPast(double share) {
-        return active.heapBytes() + tails.heapBytes() >= share * tuning.overlayBytes()
+        return active.heapBytes() >= share * tuning.overlayBytes()
                 || loggedBytes >= share * tuning.checkpointBytes();
     }
 
     private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
-        int space = from[0] & 0xFF;
+        Cell start = new Cell(from);
+        Cell end = new Cell(to);
         Merge merge = new Merge(descending);
-        merge.add(active.scan(from, to, descending));
-        if (frozen != null && frozen.layer.hasSpace(space)) {
-            merge.add(frozen.layer.scan(from, to, descending));
+        merge.add(active.scan(start, end, descending));
+        if (frozen != null) {
+            merge.add(frozen.layer.scan(start, end, descending));
         }
-        if (checkpoint == null || !mark.spaces().get(space)) {
+        merge.add(saved.resident.space(start.space()).scan(start, end, descending));
+        Checkpoint disk = saved.diskFor(start.space());
+        if (disk == null) {
             return merge.take(limit, valueBytes);
         }
-        try (Checkpoint.Cursor cursor = checkpoint.scan(from, to, descending)) {
+        try (Checkpoint.Cursor cursor = disk.scan(from, to, descending)) {
             merge.add(cursor);
             return merge.take(limit, valueBytes);
         }
     }
 
-    private static Checkpoint save(Frozen frozen, Checkpoint checkpoint) {
-        List<Cell> cells = new ArrayList<>();
-        cells.add(frozen.mark.toCell());
-        frozen.layer.addSortedTo(cells);
-        checkpoint.write(cells);
-        return checkpoint;
+    private SavedRows save(Frozen saving, SavedRows before) {
+        Checkpoint checkpoint = before.checkpoint != null ? before.checkpoint : opener.get();
+        return new LayerSaver(before, tuning).save(saving.layer, saving.position, saving.members, checkpoint);
     }
 }

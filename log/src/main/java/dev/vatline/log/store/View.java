@@ -3,8 +3,9 @@ package dev.vatline.log.store;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.file.Scope;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,22 +15,25 @@ public final class View {
     private static final int ROW_BYTES = 64;
 
     private final Scope scope;
-    private final List<Cell> newest;
-    private final @Nullable Layer frozen;
+    private final List<Layer> layers;
+    private final ResidentRows resident;
     private final Checkpoint.@Nullable Cursor cursor;
     private @Nullable Merge merge;
-    private @Nullable Cell last;
     private boolean hasEnded;
     private boolean isReading;
     private boolean isClosed;
 
-    /** The checkpoint may or may not hold the frozen layer yet. That layer hides the difference. */
-    View(Scope scope, Layer active, @Nullable Layer frozen, @Nullable Checkpoint checkpoint) {
+    /**
+     * The checkpoint may or may not hold a frozen layer yet. That layer and the resident rows hide the difference.
+     *
+     * @param layers the topmost first. None of them may change.
+     */
+    View(Scope scope, List<Layer> layers, SavedRows saved) {
         this.scope = scope;
-        this.newest = active.copyCells();
-        this.frozen = frozen;
+        this.layers = layers;
+        this.resident = saved.resident;
         // The one key below this is the checkpoint's own mark.
-        this.cursor = checkpoint == null ? null : scope.own(checkpoint.scanAll(new byte[] {0}));
+        this.cursor = saved.checkpoint == null ? null : scope.own(saved.checkpoint.scanAll(new byte[] {0}));
     }
 
     /** Gives {@code then} the next rows in order, or none at the end. It is never run if the replica stops first. */
@@ -62,29 +66,25 @@ public final class View {
         }
         List<Row> rows = new ArrayList<>();
         for (long bytes = 0; bytes < aboutBytes && !hasEnded; ) {
-            last = merge.next(last);
-            if (last == null) {
-                hasEnded = true;
-            } else if (last.value != null) {
-                rows.add(new Row(last.key(), last.value));
-                bytes += ROW_BYTES + last.key().length + last.value.length;
+            Cell row = merge.nextRow();
+            hasEnded = row == null;
+            if (row != null) {
+                rows.add(new Row(row.key(), Objects.requireNonNull(row.value())));
+                bytes += ROW_BYTES + row.keyLength() + row.valueLength();
             }
         }
         return rows;
     }
 
     private Merge mergeLayers() {
-        Merge layers = new Merge(false);
-        Collections.sort(newest);
-        layers.add(newest.iterator());
-        if (frozen != null) {
-            List<Cell> cells = new ArrayList<>();
-            frozen.addSortedTo(cells);
-            layers.add(cells.iterator());
+        Merge all = new Merge(false);
+        for (Layer layer : layers) {
+            all.add(Merge.oneAfterAnother(Store.SPACES, space -> Arrays.asList(layer.sorted(space)).iterator()));
         }
+        all.add(resident.iterator());
         if (cursor != null) {
-            layers.add(cursor);
+            all.add(cursor);
         }
-        return layers;
+        return all;
     }
 }

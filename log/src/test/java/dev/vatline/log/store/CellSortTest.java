@@ -2,9 +2,12 @@ package dev.vatline.log.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 final class CellSortTest {
@@ -16,7 +19,7 @@ final class CellSortTest {
         for (int round = 0; round < 500; round++) {
             int shared = random.nextInt(60);
             int stride = random.nextInt(1, 4);
-            Set<Cell> cells = new LinkedHashSet<>();
+            Set<Cell> cells = new TreeSet<>();
             for (int count = random.nextInt(1 << random.nextInt(9)); count > 0; count--) {
                 byte[] key = new byte[shared + random.nextInt(1, 30)];
                 for (int position = 0; position < key.length; position++) {
@@ -25,7 +28,9 @@ final class CellSortTest {
                 }
                 cells.add(new Cell(key));
             }
-            assertThat(CellSort.sorted(cells)).isEqualTo(cells.stream().sorted().toArray(Cell[]::new));
+            List<Cell> shuffled = new ArrayList<>(cells);
+            Collections.shuffle(shuffled, random);
+            assertThat(CellSort.sorted(shuffled.toArray(Cell[]::new))).isEqualTo(cells.toArray(Cell[]::new));
         }
     }
 }

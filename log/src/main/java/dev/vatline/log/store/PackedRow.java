@@ -1,0 +1,69 @@
+package dev.vatline.log.store;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * How a small row lies among others in an array, where it costs no object and the collector never visits it: a header
+ * with two flags and two lengths, the key, and the value. This form is never stored.
+ */
+final class PackedRow {
+    private static final VarHandle HEADER = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final int HEADER_BYTES = Integer.BYTES;
+    private static final int DELETED = 1;
+    private static final int FRESH = 2;
+    private static final int KEY_SHIFT = 2;
+    private static final int VALUE_SHIFT = 17;
+    private static final int LENGTH_MASK = (1 << VALUE_SHIFT - KEY_SHIFT) - 1;
+
+    private PackedRow() {}
+
+    static int sizeOf(Cell cell) {
+        return HEADER_BYTES + cell.keyLength() + cell.valueLength();
+    }
+
+    /** The cell must take less than 32 KiB. */
+    static void write(byte[] rows, int at, Cell cell, boolean isFresh) {
+        int flags = (cell.isDeletion() ? DELETED : 0) | (isFresh ? FRESH : 0);
+        setHeader(rows, at, flags | cell.keyLength() << KEY_SHIFT | cell.valueLength() << VALUE_SHIFT);
+        System.arraycopy(cell.keys, cell.keyFrom, rows, at + HEADER_BYTES, cell.keyLength());
+        if (cell.values != null) {
+            System.arraycopy(cell.values, cell.valueFrom, rows, at + HEADER_BYTES + cell.keyLength(), cell.valueLength());
+        }
+    }
+
+    static Cell read(byte[] rows, int at) {
+        Cell cell = new Cell(rows, at + HEADER_BYTES, keyEnd(rows, at), isFresh(rows, at));
+        if ((header(rows, at) & DELETED) == 0) {
+            cell.setValue(rows, cell.keyTo, at + size(rows, at));
+        }
+        return cell;
+    }
+
+    static int size(byte[] rows, int at) {
+        return keyEnd(rows, at) - at + (header(rows, at) >>> VALUE_SHIFT);
+    }
+
+    static boolean isFresh(byte[] rows, int at) {
+        return (header(rows, at) & FRESH) != 0;
+    }
+
+    /** Compares the row's key with a cell's. */
+    static int compare(byte[] rows, int at, Cell cell) {
+        return Arrays.compareUnsigned(rows, at + HEADER_BYTES, keyEnd(rows, at), cell.keys, cell.keyFrom, cell.keyTo);
+    }
+
+    static int header(byte[] rows, int at) {
+        return (int) HEADER.get(rows, at);
+    }
+
+    static void setHeader(byte[] rows, int at, int header) {
+        HEADER.set(rows, at, header);
+    }
+
+    private static int keyEnd(byte[] rows, int at) {
+        return at + HEADER_BYTES + (header(rows, at) >>> KEY_SHIFT & LENGTH_MASK);
+    }
+}

@@ -1,0 +1,154 @@
+package dev.vatline.log.store;
+
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+
+/** One space of the {@link ResidentRows}. It never changes, and shares with its successor the pages that stay the same. */
+final class SortedRows implements Iterable<Cell> {
+    static final SortedRows EMPTY = new SortedRows(new RowPage[0]);
+
+    /** Decides what a change leaves in the place of a row. */
+    interface Replacement {
+        /** Null stands for no row. */
+        @Nullable
+        Cell of(@Nullable Cell old, Cell change);
+    }
+
+    private final RowPage[] pages;
+    private final long sizeBytes;
+
+    SortedRows(RowPage[] pages) {
+        this.pages = pages;
+        this.sizeBytes = Arrays.stream(pages).mapToLong(RowPage::sizeBytes).sum();
+    }
+
+    boolean isEmpty() {
+        return pages.length == 0;
+    }
+
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
+    @Nullable
+    Cell find(Cell probe) {
+        if (isEmpty()) {
+            return null;
+        }
+        RowPage page = pages[pageOf(probe)];
+        int index = page.search(probe, 0);
+        return index < 0 ? null : page.row(index);
+    }
+
+    @Override
+    public Iterator<Cell> iterator() {
+        return new Walk(0, 0, pages.length, 0, false);
+    }
+
+    /** The rows with {@code from <= key < to}. */
+    Iterator<Cell> scan(Cell from, Cell to, boolean descending) {
+        if (isEmpty()) {
+            return iterator();
+        }
+        int firstPage = pageOf(from);
+        int lastPage = pageOf(to);
+        return new Walk(firstPage, rowsBefore(firstPage, from), lastPage, rowsBefore(lastPage, to), descending);
+    }
+
+    /** @param changes in order */
+    SortedRows with(Cell[] changes, Replacement replacement) {
+        if (changes.length == 0) {
+            return this;
+        }
+        RowPage.Builder out = new RowPage.Builder();
+        int next = 0;
+        for (int number = 0; number < pages.length; number++) {
+            RowPage page = pages[number];
+            int first = next;
+            int copied = 0;
+            for (; next < changes.length && belongsBefore(number + 1, changes[next]); next++) {
+                int found = page.search(changes[next], copied);
+                out.add(page, copied, found < 0 ? ~found : found);
+                copied = found < 0 ? ~found : found + 1;
+                addIfAny(out, replacement.of(found < 0 ? null : page.row(found), changes[next]));
+            }
+            if (next == first) {
+                out.add(page);
+            } else {
+                out.add(page, copied, page.count());
+            }
+        }
+        for (; next < changes.length; next++) {
+            addIfAny(out, replacement.of(null, changes[next]));
+        }
+        return new SortedRows(out.finish());
+    }
+
+    private boolean belongsBefore(int page, Cell key) {
+        return page == pages.length || pages[page].startsAfter(key);
+    }
+
+    /** The last page that does not start after a key, or else the first. */
+    private int pageOf(Cell key) {
+        int low = 0;
+        for (int high = pages.length - 1; low < high; ) {
+            int middle = (low + high + 1) >>> 1;
+            if (pages[middle].startsAfter(key)) {
+                high = middle - 1;
+            } else {
+                low = middle;
+            }
+        }
+        return low;
+    }
+
+    private int rowsBefore(int page, Cell key) {
+        int found = pages[page].search(key, 0);
+        return found < 0 ? ~found : found;
+    }
+
+    private static void addIfAny(RowPage.Builder out, @Nullable Cell row) {
+        if (row != null) {
+            out.add(row);
+        }
+    }
+
+    /** Takes rows from one end of a range. Each end is a page, and how many of its rows come before. */
+    private final class Walk implements Iterator<Cell> {
+        private final boolean descending;
+        private int lowPage;
+        private int lowRows;
+        private int highPage;
+        private int highRows;
+
+        Walk(int lowPage, int lowRows, int highPage, int highRows, boolean descending) {
+            this.lowPage = lowPage;
+            this.lowRows = lowRows;
+            this.highPage = highPage;
+            this.highRows = highRows;
+            this.descending = descending;
+        }
+
+        @Override
+        public boolean hasNext() {
+            if (lowPage < highPage && lowRows == pages[lowPage].count()) {
+                lowPage++;
+                lowRows = 0;
+            }
+            if (lowPage < highPage && highRows == 0) {
+                highRows = pages[--highPage].count();
+            }
+            return lowPage < highPage || lowRows < highRows;
+        }
+
+        @Override
+        public Cell next() {
+            if (!hasNext()) {
+                throw new NoSuchElementException();
+            }
+            return descending ? pages[highPage].row(--highRows) : pages[lowPage].row(lowRows++);
+        }
+    }
+}

@@ -1,0 +1,293 @@
+package dev.vatline.log.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.base.Rows.Row;
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.file.Scope;
+import dev.vatline.log.raft.Members;
+import dev.vatline.log.raft.Position;
+import dev.vatline.platform.Loop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares a store with a plain map, while its rows move between layers, resident pages and the disk. */
+final class LayeredRowsTest {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final Mark ORIGIN = Mark.origin(List.of(0));
+
+    private final ArrayDeque<Runnable> offloaded = new ArrayDeque<>();
+    private final MapCheckpoint disk = new MapCheckpoint();
+    private final NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+    private Store store = open(1 << 20);
+    private long index = Position.ORIGIN.index();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void readsAreThoseOfAMapThroughCheckpointsSpillsAndRestarts(int seed) {
+        Random random = new Random(seed);
+        int keys = 8 << seed;
+        for (int round = 0; round < 60; round++) {
+            if (round % 10 == 0) {
+                checkpoint();
+                store = open(4 << 10 << random.nextInt(8));
+            }
+            change(random, keys);
+            store.freeze(new Position(++index, 1), ORIGIN.members());
+            change(random, keys);
+            store.committed(index);
+            // The disk is written before the store hears of it.
+            offloaded.remove().run();
+            change(random, keys);
+            View view = store.view();
+            List<String> atView = show(expected.entrySet());
+            change(random, keys);
+            finishOffloaded();
+            assertThat(readAll(view)).isEqualTo(atView);
+        }
+    }
+
+    @Test
+    void rowsThatFitInMemoryAreNeverReadFromTheDiskOrWrittenToItOneByOne() {
+        for (int number = 0; number < 60_000; number++) {
+            assertThat(store.get(key(1, number))).isNull();
+            write(key(1, number), new byte[30], true);
+            if (number >= 10_000) {
+                assertThat(store.get(key(1, number - 10_000))).hasSize(30);
+                write(key(1, number - 10_000), null, false);
+            }
+            if (number % 1000 == 0) {
+                checkpoint();
+                assertThat(disk.bytes()).isLessThan(2 * 10_000 * 40);
+            }
+        }
+        assertThat(disk.reads).isZero();
+        assertThat(disk.writtenRows).isLessThan(300);
+    }
+
+    @Test
+    void rowsThatComeAndGoDoNotFillALayer() {
+        for (int number = 0; number < 100_000; number++) {
+            write(key(1, number), new byte[number % 200], true);
+            write(key(1, number - 100), null, false);
+        }
+        assertThat(store.shouldFreeze()).isFalse();
+    }
+
+    @Test
+    void aSmallerHeapThatFailsWhileItSpillsLeavesNoRowThatOutlivesItsDeletion() {
+        for (int failingWrite = 0; failingWrite < 5; failingWrite++) {
+            for (int number = 0; number < 1000; number++) {
+                write(key(failingWrite, number), new byte[30], true);
+            }
+            checkpoint();
+            disk.writesUntilFailure = failingWrite;
+            assertThatThrownBy(() -> open(16 << 10)).isInstanceOf(UncheckedIOException.class);
+
+            store = open(1 << 20);
+            assertThat(readAll(store.view())).isEqualTo(show(expected.entrySet()));
+            List.copyOf(expected.keySet()).forEach(key -> write(key, null, false));
+            checkpoint();
+            assertThat(disk.rows).hasSize(1);
+        }
+    }
+
+    @Test
+    void aMissingBatchIsDamage() {
+        write(key(1, 1), new byte[1], true);
+        checkpoint();
+        disk.rows.pollLastEntry();
+        assertThatThrownBy(() -> open(1 << 20)).isInstanceOf(DamageException.class);
+    }
+
+    private void change(Random random, int keys) {
+        int deletionsInTen = random.nextInt(8);
+        for (int count = random.nextInt(300); count > 0; count--) {
+            byte[] key = randomKey(random, keys);
+            byte[] value = new byte[random.nextInt(random.nextInt(30) == 0 ? 5000 : 100)];
+            random.nextBytes(value);
+            boolean isDeletion = random.nextInt(10) < deletionsInTen;
+            byte[] existing = expected.ceilingKey(key);
+            write(isDeletion && existing != null ? existing : key, isDeletion ? null : value, random.nextBoolean());
+            byte[] other = randomKey(random, keys);
+            assertThat(store.get(other)).isEqualTo(expected.get(other));
+            if (random.nextInt(40) == 0) {
+                checkScan(random, other, randomKey(random, keys));
+            }
+        }
+    }
+
+    private void checkScan(Random random, byte[] from, byte[] to) {
+        if (Arrays.compareUnsigned(from, to) < 0) {
+            boolean descending = random.nextBoolean();
+            int limit = 1 << random.nextInt(12);
+            byte[] end = to[0] == from[0] ? to : new byte[] {(byte) (from[0] + 1)};
+            NavigableMap<byte[], byte[]> range = expected.subMap(from, true, end, false);
+            assertThat(show(store.scan(from, to, limit, descending, Long.MAX_VALUE)))
+                    .isEqualTo(show((descending ? range.descendingMap() : range)
+                            .entrySet().stream().limit(limit).toList()));
+        }
+    }
+
+    private void write(byte[] key, byte @Nullable [] value, boolean saysIfNew) {
+        byte[] old = value == null ? expected.remove(key) : expected.put(key, value);
+        store.write(key, value, saysIfNew && value != null && old == null);
+    }
+
+    private void checkpoint() {
+        store.freeze(new Position(++index, 1), ORIGIN.members());
+        store.committed(index);
+        finishOffloaded();
+    }
+
+    private void finishOffloaded() {
+        while (!offloaded.isEmpty()) {
+            offloaded.remove().run();
+        }
+    }
+
+    private List<String> readAll(View view) {
+        List<Row> rows = new ArrayList<>();
+        for (int before = -1; rows.size() > before; finishOffloaded()) {
+            before = rows.size();
+            view.read(10_000, rows::addAll);
+        }
+        return show(rows);
+    }
+
+    private Store open(long overlayBytes) {
+        LogTuning tuning = new LogTuning(overlayBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 10);
+        SavedRows saved = disk.rows.isEmpty()
+                ? SavedRows.none(ORIGIN)
+                : SavedRows.load(disk, Objects.requireNonNull(Mark.of(disk)), tuning);
+        Scope scope = new Scope(new QueueLoop(), failure -> {
+            throw failure;
+        });
+        return new Store(scope, saved, () -> disk, tuning, new Random(1), () -> {});
+    }
+
+    private static byte[] randomKey(Random random, int keys) {
+        byte[] key = key(new int[] {0, 7, 7, 254}[random.nextInt(4)], random.nextInt(keys));
+        return Arrays.copyOf(key, key.length + (random.nextInt(100) == 0 ? 2000 : random.nextInt(2)));
+    }
+
+    private static byte[] key(int space, int number) {
+        return ByteBuffer.allocate(5).put((byte) space).putInt(number).array();
+    }
+
+    private static List<String> show(Collection<Map.Entry<byte[], byte[]>> rows) {
+        return show(rows.stream().map(row -> new Row(row.getKey(), row.getValue())).toList());
+    }
+
+    private static List<String> show(List<Row> rows) {
+        return rows.stream()
+                .map(row -> HEX.formatHex(row.key()) + " " + Arrays.hashCode(row.value()))
+                .toList();
+    }
+
+    private final class QueueLoop implements Loop {
+        @Override
+        public void execute(Runnable task) {
+            offloaded.add(task);
+        }
+
+        @Override
+        public Timer schedule(long delayNanos, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void offload(Runnable work, Consumer<@Nullable RuntimeException> then) {
+            execute(work);
+            execute(() -> then.accept(null));
+        }
+
+        @Override
+        public long steadyNanos() {
+            return 0;
+        }
+
+        @Override
+        public long wallMillis() {
+            return 0;
+        }
+    }
+
+    private static final class MapCheckpoint implements Checkpoint {
+        NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+        int reads;
+        int writtenRows;
+        int writesUntilFailure = -1;
+
+        long bytes() {
+            return rows.values().stream().mapToLong(value -> value.length).sum();
+        }
+
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            reads++;
+            return rows.get(key);
+        }
+
+        @Override
+        public Cursor scan(byte[] from, byte[] to, boolean descending) {
+            NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, false);
+            return cursor(descending ? range.descendingMap() : range);
+        }
+
+        @Override
+        public Cursor scanAll(byte[] from) {
+            return cursor(rows.tailMap(from, true));
+        }
+
+        @Override
+        public void write(List<? extends Change> changes) {
+            if (writesUntilFailure-- == 0) {
+                throw new UncheckedIOException(new IOException("No space left on device"));
+            }
+            assertThat(changes.stream().map(change -> HEX.formatHex(change.key())))
+                    .isSorted()
+                    .doesNotHaveDuplicates();
+            rows = new TreeMap<>(rows);
+            changes.forEach(change -> rows.compute(change.key(), (_, _) -> change.value()));
+            writtenRows += changes.size();
+        }
+
+        @Override
+        public void close() {}
+
+        private Cursor cursor(Map<byte[], byte[]> range) {
+            reads++;
+            Iterator<Map.Entry<byte[], byte[]>> entries = range.entrySet().iterator();
+            return new Cursor() {
+                @Override
+                public @Nullable Row next() {
+                    Map.Entry<byte[], byte[]> entry = entries.hasNext() ? entries.next() : null;
+                    return entry == null ? null : new Row(entry.getKey(), entry.getValue());
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+    }
+}
