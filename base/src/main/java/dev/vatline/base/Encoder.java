@@ -138,6 +138,22 @@ public final class Encoder {
         return Math.addExact(size, borrowedBytes);
     }
 
+    /** Forgets what was written. */
+    public Encoder clear() {
+        size = 0;
+        borrowed = null;
+        borrowedBytes = 0;
+        return this;
+    }
+
+    /** The encoder's own array, which starts with what was written. It is good until the next write. */
+    public byte[] buffer() {
+        if (borrowed != null) {
+            throw new IllegalStateException("a large array has not been copied in");
+        }
+        return buffer;
+    }
+
     /** Returns what was written, and leaves the encoder empty for its next use. */
     public byte[] finish() {
         byte[] written = borrowed == null ? Arrays.copyOf(buffer, size) : joinWith(borrowed);

@@ -9,7 +9,7 @@ import dev.vatline.log.raft.Entry;
 import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Position;
 import dev.vatline.log.release.ReleaseSender;
-import dev.vatline.log.store.Batch;
+import dev.vatline.log.store.BatchWriter;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Store;
 import dev.vatline.log.store.View;
@@ -27,7 +27,7 @@ final class Leading implements Leadership, Rows {
     private static final int BACKLOG_PARTS = 32;
 
     /** Deleting a row that never exists makes a batch that changes nothing. */
-    private static final byte[] UNUSED_KEY = {(byte) 0xFF};
+    private static final byte[] UNUSED_KEY = {(byte) Store.OWN_SPACE};
 
     private record Waiter(long index, int bytes, Runnable then) {}
 
@@ -40,7 +40,7 @@ final class Leading implements Leadership, Rows {
     private final ReleaseSender releases;
     private final long backlogBytes;
     private final Runnable onProposed;
-    private final Batch batch;
+    private final BatchWriter batch;
     private final ArrayDeque<Part> unproposed = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private long waitingBytes;
@@ -56,7 +56,7 @@ final class Leading implements Leadership, Rows {
         this.store = source.store();
         this.backlogBytes = (long) BACKLOG_PARTS * source.tuning().partBytes();
         this.onProposed = onProposed;
-        this.batch = new Batch(source.tuning().partBytes());
+        this.batch = new BatchWriter(store, source.tuning().partBytes());
     }
 
     @Override
@@ -105,14 +105,14 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public void confirm(Runnable then) {
-        batch.add(UNUSED_KEY, null, false);
+        batch.write(UNUSED_KEY, null, false);
         commit(then);
     }
 
     @Override
     public View view() {
         requireLeading();
-        return store.view();
+        return batch.store().view();
     }
 
     /** Whenever this is true because of earlier commits, a callback is still to come. */
@@ -130,7 +130,7 @@ final class Leading implements Leadership, Rows {
     public byte @Nullable [] get(byte[] key) {
         requireLeading();
         try {
-            return store.get(key);
+            return batch.store().get(key);
         } catch (DamageException | UncheckedIOException e) {
             scope.fail(e);
             throw e;
@@ -144,7 +144,7 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
-        return read(() -> store.scan(from, to, limit, descending, valueBytes));
+        return read(() -> batch.store().scan(from, to, limit, descending, valueBytes));
     }
 
     @Override
@@ -227,8 +227,7 @@ final class Leading implements Leadership, Rows {
 
     private void write(byte[] key, byte @Nullable [] value, boolean isInsert) {
         requireLeading();
-        store.write(key, value, isInsert);
-        batch.add(key, value, isInsert);
+        batch.write(key, value, isInsert);
     }
 
     private void requireLeading() {

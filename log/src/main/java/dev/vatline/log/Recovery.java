@@ -49,7 +49,13 @@ final class Recovery {
      * @param checkpointDamage damage that was met while the checkpoint was in use, or empty
      * @param hasFailedRead whether a read has failed, so that all of the checkpoint must be read to see if one still does
      */
-    Recovery(Scope scope, Storage storage, Replica.Identity identity, LogTuning tuning, String checkpointDamage, boolean hasFailedRead) {
+    Recovery(
+            Scope scope,
+            Storage storage,
+            Replica.Identity identity,
+            LogTuning tuning,
+            String checkpointDamage,
+            boolean hasFailedRead) {
         this.scope = scope;
         this.storage = storage;
         this.tuning = tuning;

@@ -138,7 +138,7 @@ public final class SnapshotReceiver {
         /** The mark comes first and is written last. A checkpoint that loses its last writes then has none. */
         private List<Cell> rowsOf(List<byte[]> batch) {
             List<Cell> rows = new ArrayList<>();
-            Batch.read(batch, cell -> (cell.key().length == 0 ? markRow : rows).add(cell.detached()));
+            Batch.read(batch).forEach(cell -> (cell.key().length == 0 ? markRow : rows).add(cell));
             return rows;
         }
 

@@ -21,7 +21,9 @@ final class Segment implements Entry.Home, AutoCloseable {
     static final int FRAME_BYTES = 16 << 20;
 
     private static final String MAGIC = "vatline log";
-    private static final int VERSION = 1;
+
+    /** Format 1 has no patches in its batches. */
+    private static final int VERSION = 2;
 
     /** What a file is called while it has neither its old header nor its new one. Recovery deletes drafts. */
     private static final String REUSED = "reused.draft";
@@ -97,8 +99,9 @@ final class Segment implements Entry.Home, AutoCloseable {
         if (in == null) {
             return null;
         }
-        if (!in.text().equals(MAGIC) || in.number() != VERSION || in.number() != group) {
-            throw unusable(name + " is not a log of group " + group + " in format " + VERSION);
+        long version = in.text().equals(MAGIC) ? in.number() : 0;
+        if (version < 1 || version > VERSION || in.number() != group) {
+            throw unusable(name + " is not a log of group " + group + " in a format up to " + VERSION);
         }
         Header header = new Header(group, in.number(), in.number(), in.number(), Pledge.decode(in));
         return new Segment(name, folder.open(name.toString()), header);

@@ -11,6 +11,7 @@ public final class Applier {
 
     private final Log log;
     private final Store store;
+    private final BatchApplier batches;
 
     /** The last entry after which no batch was unfinished. */
     private long appliedIndex;
@@ -20,6 +21,7 @@ public final class Applier {
     public Applier(Log log, Store store) {
         this.log = log;
         this.store = store;
+        this.batches = new BatchApplier(store);
         rollBack();
     }
 
@@ -68,7 +70,7 @@ public final class Applier {
             parts.add(log.entry(index).payload());
             store.logged(parts.getLast().length);
         }
-        Batch.read(parts, store::write);
+        batches.apply(parts);
         appliedIndex = seenIndex;
     }
 }

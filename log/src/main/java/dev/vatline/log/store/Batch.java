@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes writes as they come, cut into parts of a bounded size. A part may end in the middle of a write. */
@@ -14,12 +13,55 @@ public final class Batch {
     private static final int INSERT = 0;
     private static final int PUT = 1;
     private static final int DELETE = 2;
+    private static final int PATCH = 3;
 
     /** A write's first number is its kind and, above that, how many bytes its key shares with the one before. */
     private static final int KIND_BITS = 2;
 
     /** More would let a small batch stand for very many bytes of keys. */
     private static final int MOST_SHARED_BYTES = 31;
+
+    /** Reads one batch into cells that its caller uses again and again. */
+    static final class Reader {
+        private final byte[] whole;
+        private final Decoder in;
+        private byte[] lastKey = {};
+        private int lastKeyLength;
+
+        Reader(List<byte[]> parts) {
+            whole = parts.size() == 1 ? parts.getFirst() : join(parts);
+            in = new Decoder(whole);
+        }
+
+        /** A cell to read into. */
+        static Cell newCell() {
+            return new Cell(new byte[MOST_SHARED_BYTES], 0, 0, false);
+        }
+
+        boolean hasNext() {
+            return in.remaining() > 0;
+        }
+
+        void next(Cell cell) {
+            int first = in.below((Math.min(lastKeyLength, MOST_SHARED_BYTES) + 1) << KIND_BITS);
+            int kind = first & ((1 << KIND_BITS) - 1);
+            int shared = first >> KIND_BITS;
+            int rest = in.skipBytes();
+            if (shared + rest > cell.keys.length) {
+                cell.keys = new byte[shared + rest];
+            }
+            System.arraycopy(lastKey, 0, cell.keys, 0, shared);
+            System.arraycopy(whole, in.offset() - rest, cell.keys, shared, rest);
+            lastKey = cell.keys;
+            lastKeyLength = shared + rest;
+            cell.keyTo = lastKeyLength;
+            cell.hash = 0;
+            int valueLength = kind == DELETE ? 0 : in.skipBytes();
+            cell.setValue(kind == DELETE ? null : whole, in.offset() - valueLength, in.offset());
+            cell.isFresh = kind == INSERT;
+            cell.isPatch = kind == PATCH;
+        }
+    }
 
     private final int partBytes;
     private final Encoder out = new Encoder(256);
@@ -32,29 +74,17 @@ public final class Batch {
         this.partBytes = partBytes;
     }
 
-    /** Reads a batch from all of its parts. The reader is given the same cell again and again, and must not keep it. */
-    public static void read(List<byte[]> parts, Consumer<Cell> reader) {
-        byte[] whole = parts.size() == 1 ? parts.getFirst() : join(parts);
-        Decoder in = new Decoder(whole);
-        Cell cell = new Cell(new byte[2 * MOST_SHARED_BYTES], 0, 0, false);
-        while (in.remaining() > 0) {
-            int first = in.below((Math.min(cell.keyTo, MOST_SHARED_BYTES) + 1) << KIND_BITS);
-            int kind = first & ((1 << KIND_BITS) - 1);
-            if (kind > DELETE) {
-                throw Decoder.unknown("write", kind);
+    /** Reads a batch that has no patches, from all of its parts. */
+    public static List<Cell> read(List<byte[]> parts) {
+        List<Cell> cells = new ArrayList<>();
+        Cell cell = Reader.newCell();
+        for (Reader reader = new Reader(parts); reader.hasNext(); cells.add(cell.detached())) {
+            reader.next(cell);
+            if (cell.isPatch) {
+                throw Decoder.unknown("row", PATCH);
             }
-            int shared = first >> KIND_BITS;
-            int rest = in.skipBytes();
-            cell.keyTo = shared + rest;
-            if (cell.keyTo > cell.keys.length) {
-                cell.keys = Arrays.copyOf(cell.keys, cell.keyTo);
-            }
-            System.arraycopy(whole, in.offset() - rest, cell.keys, shared, rest);
-            int valueLength = kind == DELETE ? 0 : in.skipBytes();
-            cell.setValue(kind == DELETE ? null : whole, in.offset() - valueLength, in.offset());
-            cell.isFresh = kind == INSERT;
-            reader.accept(cell);
         }
+        return cells;
     }
 
     /** The value is null for a deletion. */
@@ -70,7 +100,7 @@ public final class Batch {
         int shared = differs < 0 ? lastKeyLength : differs;
         lastKeyLength = Math.min(cell.keyLength(), MOST_SHARED_BYTES);
         System.arraycopy(cell.keys, cell.keyFrom, lastKey, 0, lastKeyLength);
-        out.tag(shared << KIND_BITS | (cell.isDeletion() ? DELETE : cell.isFresh ? INSERT : PUT))
+        out.tag(shared << KIND_BITS | (cell.isDeletion() ? DELETE : cell.isPatch ? PATCH : cell.isFresh ? INSERT : PUT))
                 .number(cell.keyLength() - shared)
                 .raw(cell.keys, cell.keyFrom + shared, cell.keyLength() - shared);
         if (cell.values == null) {

@@ -1,5 +1,6 @@
 package dev.vatline.log.store;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Hashes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,15 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     /** Whether there is known to be no older row with this key beneath it. */
     boolean isFresh;
 
+    /** Whether the value is a {@link Patch}. That is only ever so in a batch of the log. */
+    boolean isPatch;
+
+    /** Whether its arrays are just its key and value, and will never change. */
+    private boolean ownsArrays;
+
+    /** The key's, or zero if that is not known yet. */
+    int hash;
+
     /** A deletion, until it is given a value. */
     Cell(byte[] keys, int keyFrom, int keyTo, boolean isFresh) {
         this.keys = keys;
@@ -33,6 +43,7 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     Cell(byte[] key, byte @Nullable [] value, boolean isFresh) {
         this(key, 0, key.length, isFresh);
         setValue(value, 0, value == null ? 0 : value.length);
+        ownsArrays = true;
     }
 
     /** One to search with, or a deletion. */
@@ -42,12 +53,12 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
 
     @Override
     public byte[] key() {
-        return keyLength() == keys.length ? keys : detachedKey();
+        return ownsArrays ? keys : detachedKey();
     }
 
     @Override
     public byte @Nullable [] value() {
-        return values == null || valueLength() == values.length ? values : Arrays.copyOfRange(values, valueFrom, valueTo);
+        return values == null || ownsArrays ? values : Arrays.copyOfRange(values, valueFrom, valueTo);
     }
 
     @Override
@@ -56,7 +67,7 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     }
 
     /** The same, in arrays that will not change. */
-    public Cell detached() {
+    Cell detached() {
         return new Cell(detachedKey(), value(), isFresh);
     }
 
@@ -76,6 +87,16 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
         }
         Cell copy = new Cell(keys, keyFrom, keyTo, fresh);
         copy.setValue(values, valueFrom, valueTo);
+        copy.ownsArrays = ownsArrays;
+        return copy;
+    }
+
+    /** The same key, with what an encoder holds until its next use. */
+    Cell withValue(Encoder value, boolean asPatch) {
+        Cell copy = deletion();
+        copy.setValue(value.buffer(), 0, value.size());
+        copy.isPatch = asPatch;
+        copy.hash = hash;
         return copy;
     }
 
@@ -99,7 +120,21 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
         return valueTo - valueFrom;
     }
 
+    /** Eight bytes of the key after its space, or the next eight, padded with zeros. These sort as keys do, or tie. */
+    long keyWord(int number) {
+        long word = 0;
+        int from = keyFrom + 1 + number * Long.BYTES;
+        for (int at = from; at < from + Long.BYTES; at++) {
+            word = word << Byte.SIZE | (at < keyTo ? keys[at] & 0xFF : 0);
+        }
+        return word;
+    }
+
+    /** Never zero. */
     int keyHash() {
-        return Hashes.of(keys, keyFrom, keyTo);
+        if (hash == 0) {
+            hash = Hashes.of(keys, keyFrom, keyTo) | Integer.MIN_VALUE;
+        }
+        return hash;
     }
 }

@@ -59,8 +59,22 @@ final class CellTable {
 
     @Nullable
     Cell find(Cell probe) {
-        long bucket = buckets[indexOf(probe, hashOf(probe))];
+        long bucket = buckets[indexOf(probe)];
         return bucket == 0 ? null : arena.cell((int) bucket);
+    }
+
+    /** Reads the bucket where the search for a hash starts. */
+    long touchBucket(int hash) {
+        return buckets[hash & (buckets.length - 1)];
+    }
+
+    /** The address of a cell that probably has this hash's key, or else zero. It reads no cell. */
+    int guessAddress(int hash) {
+        int index = hash & (buckets.length - 1);
+        while (buckets[index] != 0 && (int) (buckets[index] >>> Integer.SIZE) != hash) {
+            index = after(index);
+        }
+        return (int) buckets[index];
     }
 
     /**
@@ -69,8 +83,7 @@ final class CellTable {
      * @param isAbsentBeneath whether the layers beneath are known to lack the row, unless this one has deleted it
      */
     boolean write(Cell change, boolean isAbsentBeneath) {
-        int hash = hashOf(change);
-        int index = indexOf(change, hash);
+        int index = indexOf(change);
         long old = buckets[index];
         boolean isFresh = old == 0 ? isAbsentBeneath : arena.isFresh((int) old);
         if (old != 0) {
@@ -82,7 +95,7 @@ final class CellTable {
             }
             return false;
         }
-        buckets[index] = (long) hash << Integer.SIZE | Integer.toUnsignedLong(arena.add(change, isFresh));
+        buckets[index] = (long) change.keyHash() << Integer.SIZE | Integer.toUnsignedLong(arena.add(change, isFresh));
         if (old == 0) {
             added(change);
         }
@@ -172,7 +185,8 @@ final class CellTable {
     }
 
     /** The bucket that has a key, or else the empty one that it would take. */
-    private int indexOf(Cell probe, int hash) {
+    private int indexOf(Cell probe) {
+        int hash = probe.keyHash();
         int index = hash & (buckets.length - 1);
         for (long bucket; (bucket = buckets[index]) != 0; index = after(index)) {
             if ((int) (bucket >>> Integer.SIZE) == hash && arena.hasKeyOf((int) bucket, probe)) {
@@ -188,10 +202,5 @@ final class CellTable {
 
     private int after(int index) {
         return (index + 1) & (buckets.length - 1);
-    }
-
-    /** Never zero. */
-    private static int hashOf(Cell cell) {
-        return cell.keyHash() | Integer.MIN_VALUE;
     }
 }

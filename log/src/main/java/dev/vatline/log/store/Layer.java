@@ -6,8 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows that changed between two checkpoints. One that came and went in that time leaves nothing here. */
 final class Layer {
+    static final int PREFETCHED_CELLS = 64;
+
     private final @Nullable CellTable[] tables = new CellTable[Store.SPACES];
     private final RowArena arena;
+    private final int[] addresses = new int[PREFETCHED_CELLS];
+
+    /** Keeps the compiler from dropping the reads that only prefetch. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
+
     private long tableBytes;
     private boolean hasDeletions;
 
@@ -57,6 +65,29 @@ final class Layer {
     Cell find(Cell probe) {
         CellTable table = tables[probe.space()];
         return table == null ? null : table.find(probe);
+    }
+
+    /**
+     * Brings what these changes will replace into the processor's cache. Each write would wait for memory twice, once for
+     * its bucket and once for its cell. In loops this short, those waits overlap.
+     */
+    void prefetch(Cell[] changes, int count) {
+        for (int index = 0; index < count; index++) {
+            changes[index].keyHash();
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            CellTable table = tables[changes[index].space()];
+            sum += table == null ? 0 : table.touchBucket(changes[index].hash);
+        }
+        for (int index = 0; index < count; index++) {
+            CellTable table = tables[changes[index].space()];
+            addresses[index] = table == null ? 0 : table.guessAddress(changes[index].hash);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += arena.touch(addresses[index]);
+        }
+        touched = sum;
     }
 
     /** As {@link CellTable#write}. */

@@ -43,7 +43,9 @@ final class LayerSaver {
             spill();
         }
         Runs runs = before.mark.runs();
-        if (isOverfull || runs.count() >= MOST_RUNS || runs.sizeBytes() + residentChangeBytes > 2 * resident.sizeBytes()) {
+        if (isOverfull
+                || runs.count() >= MOST_RUNS
+                || runs.sizeBytes() + residentChangeBytes > 2 * resident.sizeBytes()) {
             residentChanges.clear();
             runs = runs.clear(writes).append(resident, writes);
         } else {

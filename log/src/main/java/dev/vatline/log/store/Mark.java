@@ -41,10 +41,15 @@ public record Mark(Position position, Members members, BitSet spaces, Runs runs)
         Decoder in = new Decoder(bytes);
         long version = in.number();
         if (version < 1 || version > VERSION) {
-            String message = "the checkpoint is in format " + version + ", and this release reads up to format " + VERSION;
+            String message =
+                    "the checkpoint is in format " + version + ", and this release reads up to format " + VERSION;
             throw new UncheckedIOException(message, new IOException(message));
         }
-        return new Mark(Position.decode(in), Members.decode(in), BitSet.valueOf(in.bytes()), version == 1 ? Runs.NONE : Runs.decode(in));
+        return new Mark(
+                Position.decode(in),
+                Members.decode(in),
+                BitSet.valueOf(in.bytes()),
+                version == 1 ? Runs.NONE : Runs.decode(in));
     }
 
     public Cell toCell() {

@@ -67,7 +67,9 @@ final class Merge {
     void add(Checkpoint.Cursor cursor) {
         sources.add(new Source(() -> {
             Row row = cursor.next();
-            return row == null || (row.key()[0] & 0xFF) == Store.OWN_SPACE ? null : new Cell(row.key(), row.value(), false);
+            return row == null || (row.key()[0] & 0xFF) == Store.OWN_SPACE
+                    ? null
+                    : new Cell(row.key(), row.value(), false);
         }));
     }
 

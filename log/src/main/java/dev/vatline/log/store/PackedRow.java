@@ -16,7 +16,7 @@ final class PackedRow {
     private static final int FRESH = 2;
     private static final int KEY_SHIFT = 2;
     private static final int VALUE_SHIFT = 17;
-    private static final int LENGTH_MASK = (1 << VALUE_SHIFT - KEY_SHIFT) - 1;
+    private static final int LENGTH_MASK = (1 << (VALUE_SHIFT - KEY_SHIFT)) - 1;
 
     private PackedRow() {}
 
@@ -30,7 +30,8 @@ final class PackedRow {
         setHeader(rows, at, flags | cell.keyLength() << KEY_SHIFT | cell.valueLength() << VALUE_SHIFT);
         System.arraycopy(cell.keys, cell.keyFrom, rows, at + HEADER_BYTES, cell.keyLength());
         if (cell.values != null) {
-            System.arraycopy(cell.values, cell.valueFrom, rows, at + HEADER_BYTES + cell.keyLength(), cell.valueLength());
+            System.arraycopy(
+                    cell.values, cell.valueFrom, rows, at + HEADER_BYTES + cell.keyLength(), cell.valueLength());
         }
     }
 

@@ -69,15 +69,24 @@ final class RowArena {
 
     /** It is good until its address is removed. */
     Cell cell(int address) {
-        return address < 0 ? Objects.requireNonNull(large.get(~address)) : PackedRow.read(chunk(address), offset(address));
+        return address < 0
+                ? Objects.requireNonNull(large.get(~address))
+                : PackedRow.read(chunk(address), offset(address));
     }
 
     boolean isFresh(int address) {
         return address < 0 ? cell(address).isFresh : PackedRow.isFresh(chunk(address), offset(address));
     }
 
+    /** Reads the start of a cell, for the sake of having it in the processor's cache. */
+    int touch(int address) {
+        return address < 0 ? 0 : PackedRow.header(chunk(address), offset(address));
+    }
+
     boolean hasKeyOf(int address, Cell probe) {
-        return (address < 0 ? cell(address).compareTo(probe) : PackedRow.compare(chunk(address), offset(address), probe))
+        return (address < 0
+                        ? cell(address).compareTo(probe)
+                        : PackedRow.compare(chunk(address), offset(address), probe))
                 == 0;
     }
 

@@ -3,16 +3,18 @@ package dev.vatline.log.store;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Some {@linkplain PackedRow packed rows} in order, with no deletions. It never changes, and is never empty. */
 final class RowPage {
-    static final int MOST_BYTES = 16 << 10;
+    private static final int MOST_BYTES = 8 << 10;
+    private static final int OFFSET_MASK = MOST_BYTES - 1;
 
     /** Makes pages from rows that are given in order. */
     static final class Builder {
         private final List<RowPage> pages = new ArrayList<>();
         private final byte[] rows = new byte[MOST_BYTES];
-        private final char[] starts = new char[MOST_BYTES / Integer.BYTES];
+        private final int[] index = new int[MOST_BYTES / Integer.BYTES];
         private int size;
         private int count;
 
@@ -22,16 +24,16 @@ final class RowPage {
                 endPage();
             }
             PackedRow.write(rows, size, row, row.isFresh);
-            starts[count++] = (char) size;
+            index[count++] = tagOf(row) | size;
             size += rowBytes;
         }
 
-        /** Adds the rows of a page from one index up to another. */
+        /** Adds the rows of a page from one number up to another. */
         void add(RowPage page, int from, int to) {
             int shift = size - page.start(from);
             int next = from;
             for (; next < to && page.start(next + 1) + shift <= MOST_BYTES; next++) {
-                starts[count++] = (char) (page.start(next) + shift);
+                index[count++] = page.index[next] + shift;
             }
             System.arraycopy(page.rows, page.start(from), rows, size, page.start(next) - page.start(from));
             size = page.start(next) + shift;
@@ -58,7 +60,7 @@ final class RowPage {
 
         private void endPage() {
             if (count > 0) {
-                pages.add(new RowPage(Arrays.copyOf(rows, size), Arrays.copyOf(starts, count)));
+                pages.add(new RowPage(Arrays.copyOf(rows, size), Arrays.copyOf(index, count)));
                 size = 0;
                 count = 0;
             }
@@ -66,35 +68,49 @@ final class RowPage {
     }
 
     private final byte[] rows;
-    private final char[] starts;
 
-    private RowPage(byte[] rows, char[] starts) {
+    /** For each row, the high bits of its key's hash, and below them its offset. */
+    private final int[] index;
+
+    private RowPage(byte[] rows, int[] index) {
         this.rows = rows;
-        this.starts = starts;
+        this.index = index;
     }
 
     int count() {
-        return starts.length;
+        return index.length;
     }
 
     int sizeBytes() {
         return rows.length;
     }
 
-    Cell row(int index) {
-        return PackedRow.read(rows, starts[index]);
+    Cell row(int number) {
+        return PackedRow.read(rows, start(number));
+    }
+
+    /** One pass over the index waits for memory far less often than a binary search of the rows. */
+    @Nullable
+    Cell find(Cell key) {
+        int tag = tagOf(key);
+        for (int entry : index) {
+            if ((entry & ~OFFSET_MASK) == tag && PackedRow.compare(rows, entry & OFFSET_MASK, key) == 0) {
+                return PackedRow.read(rows, entry & OFFSET_MASK);
+            }
+        }
+        return null;
     }
 
     boolean startsAfter(Cell key) {
         return PackedRow.compare(rows, 0, key) > 0;
     }
 
-    /** As {@link Arrays#binarySearch}, among the rows from an index on. */
+    /** As {@link Arrays#binarySearch}, among the rows from a number on. */
     int search(Cell key, int from) {
         int low = from;
-        for (int high = starts.length - 1; low <= high; ) {
+        for (int high = index.length - 1; low <= high; ) {
             int middle = (low + high) >>> 1;
-            int order = PackedRow.compare(rows, starts[middle], key);
+            int order = PackedRow.compare(rows, start(middle), key);
             if (order == 0) {
                 return middle;
             } else if (order < 0) {
@@ -106,7 +122,11 @@ final class RowPage {
         return ~low;
     }
 
-    private int start(int index) {
-        return index < starts.length ? starts[index] : rows.length;
+    private int start(int number) {
+        return number < index.length ? index[number] & OFFSET_MASK : rows.length;
+    }
+
+    private static int tagOf(Cell key) {
+        return key.keyHash() & ~OFFSET_MASK;
     }
 }

@@ -80,9 +80,7 @@ public record Runs(List<Long> bounds, long sizeBytes, boolean isSpilling) {
         if (batch == null) {
             throw new DamageException("the checkpoint lacks batch " + number + " of its resident rows");
         }
-        List<Cell> cells = new ArrayList<>();
-        Batch.read(List.of(batch), cell -> cells.add(cell.detached()));
-        return cells.iterator();
+        return Batch.read(List.of(batch)).iterator();
     }
 
     private static byte[] key(long number) {

@@ -25,7 +25,8 @@ public final class SavedRows {
 
     /** Reads the resident rows. If a replica with a larger heap wrote too many, they all stop being resident. Blocks. */
     public static SavedRows load(Checkpoint checkpoint, Mark mark, LogTuning tuning) {
-        ResidentRows resident = mark.runs().isSpilling() ? null : readResident(checkpoint, mark, tuning.residentBytes());
+        ResidentRows resident =
+                mark.runs().isSpilling() ? null : readResident(checkpoint, mark, tuning.residentBytes());
         return resident != null
                 ? new SavedRows(checkpoint, mark, resident)
                 : new SavedRows(checkpoint, spill(checkpoint, mark, tuning.overlayBytes()), ResidentRows.NONE);
@@ -35,6 +36,17 @@ public final class SavedRows {
     @Nullable
     Checkpoint diskFor(int space) {
         return mark.spaces().get(space) ? checkpoint : null;
+    }
+
+    @Nullable
+    Cell find(Cell probe) {
+        Cell row = resident.space(probe.space()).find(probe);
+        Checkpoint disk = diskFor(probe.space());
+        if (row != null || disk == null) {
+            return row;
+        }
+        byte[] key = probe.detachedKey();
+        return new Cell(key, disk.get(key), false);
     }
 
     boolean hasSpace(int space) {
@@ -63,7 +75,8 @@ public final class SavedRows {
 
     /** The runs stay until the last write, and the first says that this must be finished, so a crash does no harm. */
     private static Mark spill(Checkpoint checkpoint, Mark mark, long stepBytes) {
-        checkpoint.write(List.of(mark.with(mark.spaces(), mark.runs().spilling()).toCell()));
+        checkpoint.write(
+                List.of(mark.with(mark.spaces(), mark.runs().spilling()).toCell()));
         BitSet spaces = (BitSet) mark.spaces().clone();
         Merge rows = mark.runs().read(checkpoint);
         for (Cell row = rows.nextRow(); row != null; ) {

@@ -19,9 +19,14 @@ final class SortedRows implements Iterable<Cell> {
     private final RowPage[] pages;
     private final long sizeBytes;
 
+    /** Two {@linkplain Cell#keyWord words} of each page's first key. Finding a page then seldom reads any. */
+    private final long[] firstWords;
+
     SortedRows(RowPage[] pages) {
         this.pages = pages;
         this.sizeBytes = Arrays.stream(pages).mapToLong(RowPage::sizeBytes).sum();
+        this.firstWords = new long[2 * pages.length];
+        Arrays.setAll(firstWords, index -> pages[index / 2].row(0).keyWord(index % 2));
     }
 
     boolean isEmpty() {
@@ -34,12 +39,7 @@ final class SortedRows implements Iterable<Cell> {
 
     @Nullable
     Cell find(Cell probe) {
-        if (isEmpty()) {
-            return null;
-        }
-        RowPage page = pages[pageOf(probe)];
-        int index = page.search(probe, 0);
-        return index < 0 ? null : page.row(index);
+        return isEmpty() ? null : pages[pageOf(probe)].find(probe);
     }
 
     @Override
@@ -53,7 +53,7 @@ final class SortedRows implements Iterable<Cell> {
             return iterator();
         }
         int firstPage = pageOf(from);
-        int lastPage = pageOf(to);
+        int lastPage = to.space() == from.space() ? pageOf(to) : pages.length - 1;
         return new Walk(firstPage, rowsBefore(firstPage, from), lastPage, rowsBefore(lastPage, to), descending);
     }
 
@@ -90,12 +90,17 @@ final class SortedRows implements Iterable<Cell> {
         return page == pages.length || pages[page].startsAfter(key);
     }
 
-    /** The last page that does not start after a key, or else the first. */
+    /** The last page that does not start after a key of this space, or else the first. */
     private int pageOf(Cell key) {
+        long first = key.keyWord(0);
+        long second = key.keyWord(1);
         int low = 0;
         for (int high = pages.length - 1; low < high; ) {
             int middle = (low + high + 1) >>> 1;
-            if (pages[middle].startsAfter(key)) {
+            int order = firstWords[2 * middle] != first
+                    ? Long.compareUnsigned(firstWords[2 * middle], first)
+                    : Long.compareUnsigned(firstWords[2 * middle + 1], second);
+            if (order > 0 || (order == 0 && pages[middle].startsAfter(key))) {
                 high = middle - 1;
             } else {
                 low = middle;

@@ -76,25 +76,17 @@ public final class Store {
     }
 
     public byte @Nullable [] get(byte[] key) {
-        Cell probe = new Cell(key);
-        Cell cell = active.find(probe);
-        if (cell == null && frozen != null) {
-            cell = frozen.layer.find(probe);
-        }
-        if (cell == null) {
-            cell = saved.resident.space(probe.space()).find(probe);
-        }
-        if (cell != null) {
-            return cell.value();
-        }
-        Checkpoint disk = saved.diskFor(probe.space());
-        return disk == null ? null : disk.get(key);
+        Cell cell = find(new Cell(key));
+        return cell == null ? null : cell.value();
     }
 
     /** Once the values have come to {@code valueBytes}, further rows have empty ones. */
     public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
         byte[] start = gaps.skip(from);
-        if (limit <= 0 || (from[0] & 0xFF) == OWN_SPACE || start[0] != from[0] || Arrays.compareUnsigned(start, to) >= 0) {
+        if (limit <= 0
+                || (from[0] & 0xFF) == OWN_SPACE
+                || start[0] != from[0]
+                || Arrays.compareUnsigned(start, to) >= 0) {
             return List.of();
         }
         byte[] end = to[0] == from[0] ? to : new byte[] {(byte) (from[0] + 1)};
@@ -103,11 +95,6 @@ public final class Store {
             gaps.found(from, rows.isEmpty() ? end : rows.getFirst().key());
         }
         return rows;
-    }
-
-    /** Writes a row, or deletes it if the value is null. */
-    public void write(byte[] key, byte @Nullable [] value, boolean isInsert) {
-        write(new Cell(key, value, isInsert));
     }
 
     public View view() {
@@ -180,12 +167,33 @@ public final class Store {
         return frozen == null ? checkpointIndex() : frozen.position.index();
     }
 
+    /** A row or its deletion, or null if there is neither. It is good until the next write. */
+    @Nullable
+    Cell find(Cell probe) {
+        Cell cell = findRecent(probe);
+        if (cell == null && frozen != null) {
+            cell = frozen.layer.find(probe);
+        }
+        return cell != null ? cell : saved.find(probe);
+    }
+
+    /** As {@link #find}, among the writes since the last checkpoint began. */
+    @Nullable
+    Cell findRecent(Cell probe) {
+        return active.find(probe);
+    }
+
+    void prefetch(Cell[] changes, int count) {
+        active.prefetch(changes, count);
+    }
+
     void write(Cell change) {
         int space = change.space();
         if (space == OWN_SPACE) {
             return;
         }
-        active.write(change, change.isFresh || !(saved.hasSpace(space) || (frozen != null && frozen.layer.hasSpace(space))));
+        active.write(
+                change, change.isFresh || !(saved.hasSpace(space) || (frozen != null && frozen.layer.hasSpace(space))));
         if (!change.isDeletion()) {
             gaps.written(change);
         }
@@ -200,8 +208,7 @@ public final class Store {
     }
 
     private boolean isLayerPast(double share) {
-        return active.heapBytes() >= share * tuning.overlayBytes()
-                || loggedBytes >= share * tuning.checkpointBytes();
+        return active.heapBytes() >= share * tuning.overlayBytes() || loggedBytes >= share * tuning.checkpointBytes();
     }
 
     private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {

@@ -79,7 +79,8 @@ public final class View {
     private Merge mergeLayers() {
         Merge all = new Merge(false);
         for (Layer layer : layers) {
-            all.add(Merge.oneAfterAnother(Store.SPACES, space -> Arrays.asList(layer.sorted(space)).iterator()));
+            all.add(Merge.oneAfterAnother(
+                    Store.SPACES, space -> Arrays.asList(layer.sorted(space)).iterator()));
         }
         all.add(resident.iterator());
         if (cursor != null) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.LogTuning;
 import dev.vatline.log.file.Scope;
-import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Position;
 import dev.vatline.platform.Loop;
 import java.io.IOException;
@@ -30,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares a store with a plain map, while its rows move between layers, resident pages and the disk. */
+/** Compares a follower's store with a plain map, while its rows move between layers, resident pages and the disk. */
 final class LayeredRowsTest {
     private static final HexFormat HEX = HexFormat.of();
     private static final Mark ORIGIN = Mark.origin(List.of(0));
@@ -39,6 +38,10 @@ final class LayeredRowsTest {
     private final MapCheckpoint disk = new MapCheckpoint();
     private final NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
     private Store store = open(1 << 20);
+    private BatchApplier applier = new BatchApplier(store);
+    private final BatchWriter writer = new BatchWriter(
+            new Store(scope(), SavedRows.none(ORIGIN), () -> disk, LogTuning.DEFAULT, new Random(1), () -> {}), 64);
+    private long loggedBytes;
     private long index = Position.ORIGIN.index();
 
     @ParameterizedTest
@@ -49,7 +52,7 @@ final class LayeredRowsTest {
         for (int round = 0; round < 60; round++) {
             if (round % 10 == 0) {
                 checkpoint();
-                store = open(4 << 10 << random.nextInt(8));
+                restart(4 << 10 << random.nextInt(8));
             }
             change(random, keys);
             store.freeze(new Position(++index, 1), ORIGIN.members());
@@ -103,12 +106,33 @@ final class LayeredRowsTest {
             disk.writesUntilFailure = failingWrite;
             assertThatThrownBy(() -> open(16 << 10)).isInstanceOf(UncheckedIOException.class);
 
-            store = open(1 << 20);
+            restart(1 << 20);
             assertThat(readAll(store.view())).isEqualTo(show(expected.entrySet()));
             List.copyOf(expected.keySet()).forEach(key -> write(key, null, false));
             checkpoint();
             assertThat(disk.rows).hasSize(1);
         }
+    }
+
+    @Test
+    void theLogHoldsOnlyWhatChangedInARow() {
+        byte[] value = new byte[1000];
+        new Random(1).nextBytes(value);
+        write(key(1, 1), value.clone(), true);
+        loggedBytes = 0;
+        value[100]++;
+        value[900]++;
+        write(key(1, 1), value, false);
+
+        assertThat(loggedBytes).isLessThan(20);
+        assertThat(store.get(key(1, 1))).isEqualTo(value);
+    }
+
+    @Test
+    void aPatchOfARowThatIsNotThereIsDamage() {
+        write(key(1, 1), new byte[100], true);
+        restart(1 << 20);
+        assertThatThrownBy(() -> write(key(1, 1), new byte[101], false)).isInstanceOf(DamageException.class);
     }
 
     @Test
@@ -127,7 +151,14 @@ final class LayeredRowsTest {
             random.nextBytes(value);
             boolean isDeletion = random.nextInt(10) < deletionsInTen;
             byte[] existing = expected.ceilingKey(key);
-            write(isDeletion && existing != null ? existing : key, isDeletion ? null : value, random.nextBoolean());
+            if (existing != null && (isDeletion || random.nextInt(3) == 0)) {
+                write(
+                        existing,
+                        isDeletion ? null : edited(Objects.requireNonNull(expected.get(existing)), random),
+                        false);
+            } else {
+                write(key, isDeletion ? null : value, random.nextBoolean());
+            }
             byte[] other = randomKey(random, keys);
             assertThat(store.get(other)).isEqualTo(expected.get(other));
             if (random.nextInt(40) == 0) {
@@ -150,7 +181,10 @@ final class LayeredRowsTest {
 
     private void write(byte[] key, byte @Nullable [] value, boolean saysIfNew) {
         byte[] old = value == null ? expected.remove(key) : expected.put(key, value);
-        store.write(key, value, saysIfNew && value != null && old == null);
+        writer.write(key, value, saysIfNew && value != null && old == null);
+        List<byte[]> parts = writer.finish();
+        loggedBytes += parts.stream().mapToInt(part -> part.length).sum();
+        applier.apply(parts);
     }
 
     private void checkpoint() {
@@ -174,15 +208,34 @@ final class LayeredRowsTest {
         return show(rows);
     }
 
+    private void restart(long overlayBytes) {
+        store = open(overlayBytes);
+        applier = new BatchApplier(store);
+    }
+
     private Store open(long overlayBytes) {
         LogTuning tuning = new LogTuning(overlayBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 10);
         SavedRows saved = disk.rows.isEmpty()
                 ? SavedRows.none(ORIGIN)
                 : SavedRows.load(disk, Objects.requireNonNull(Mark.of(disk)), tuning);
-        Scope scope = new Scope(new QueueLoop(), failure -> {
+        return new Store(scope(), saved, () -> disk, tuning, new Random(1), () -> {});
+    }
+
+    private Scope scope() {
+        return new Scope(new QueueLoop(), failure -> {
             throw failure;
         });
-        return new Store(scope, saved, () -> disk, tuning, new Random(1), () -> {});
+    }
+
+    /** Mostly the same bytes, with a few changed, added or taken out. */
+    private static byte[] edited(byte[] value, Random random) {
+        byte[] edited = Arrays.copyOf(value, Math.max(0, value.length + random.nextInt(-2, 3)));
+        int moved = random.nextInt(Math.min(value.length, edited.length) + 1);
+        System.arraycopy(value, value.length - moved, edited, edited.length - moved, moved);
+        for (int count = random.nextInt(4); count > 0 && edited.length > 0; count--) {
+            edited[random.nextInt(edited.length)]++;
+        }
+        return edited;
     }
 
     private static byte[] randomKey(Random random, int keys) {
@@ -195,7 +248,8 @@ final class LayeredRowsTest {
     }
 
     private static List<String> show(Collection<Map.Entry<byte[], byte[]>> rows) {
-        return show(rows.stream().map(row -> new Row(row.getKey(), row.getValue())).toList());
+        return show(
+                rows.stream().map(row -> new Row(row.getKey(), row.getValue())).toList());
     }
 
     private static List<String> show(List<Row> rows) {

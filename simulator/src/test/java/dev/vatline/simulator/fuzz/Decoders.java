@@ -36,7 +36,7 @@ record Decoders(List<Consumer<byte[]>> decoders) implements Target {
     static Decoders logRecords() {
         return new Decoders(List.of(
                 Packets::decode,
-                bytes -> Batch.read(List.of(bytes), _ -> {}),
+                bytes -> Batch.read(List.of(bytes)),
                 bytes -> Decoder.whole(bytes, in -> Entry.decode(1, in))));
     }
 

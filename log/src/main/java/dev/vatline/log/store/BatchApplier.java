@@ -1,0 +1,41 @@
+package dev.vatline.log.store;
+
+import dev.vatline.base.Encoder;
+import java.util.Arrays;
+import java.util.List;
+
+/** Does to a store what a {@link BatchWriter} did to its leader's. */
+final class BatchApplier {
+    private final Store store;
+    private final Cell[] cells = new Cell[Layer.PREFETCHED_CELLS];
+    private final Encoder patched = new Encoder();
+
+    BatchApplier(Store store) {
+        this.store = store;
+        Arrays.setAll(cells, _ -> Batch.Reader.newCell());
+    }
+
+    void apply(List<byte[]> parts) {
+        for (Batch.Reader reader = new Batch.Reader(parts); reader.hasNext(); ) {
+            int count = 0;
+            while (count < cells.length && reader.hasNext()) {
+                reader.next(cells[count++]);
+            }
+            store.prefetch(cells, count);
+            for (int index = 0; index < count; index++) {
+                store.write(cells[index].isPatch ? withPatchApplied(cells[index]) : cells[index]);
+                // It must not keep a large batch in the heap.
+                cells[index].values = null;
+            }
+        }
+    }
+
+    private Cell withPatchApplied(Cell patch) {
+        Cell old = store.find(patch);
+        if (old == null || old.isDeletion()) {
+            throw new DamageException("the log changes a row that the checkpoint lacks");
+        }
+        Patch.apply(old, patch, patched.clear());
+        return patch.withValue(patched, false);
+    }
+}
