@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -123,6 +124,30 @@ record ClusterFiles(Path folder) {
                 folder.resolve("java.options"),
                 NodeJvm.options(plan).stream().map(ClusterFiles::quoted).toList());
         write(new ConditionsFile(nodes, plan.conditions(), RealLoss.isAvailable()));
+    }
+
+    /** Sets up a node that joins later, with a copy of a founder's configuration. */
+    void addNode(Party node, Address address, String founder) {
+        Authority.open(folder).issue(node.name(), List.of("localhost", Ports.HOST), node(node.name()), Instant.now());
+        try {
+            Files.writeString(node(node.name()).resolve("web"), Ports.free(1).getFirst() + "\n");
+            String copy = Files.readString(config(founder))
+                    .replaceFirst(
+                            "name = .*",
+                            "name = \"%s\"\nregion = \"%s\"\nlisten = \"%s\""
+                                    .formatted(node.name(), node.region(), address))
+                    .replace('"' + founder + '.', '"' + node.name() + '.')
+                    .replace(
+                            webAddress(founder).toString(),
+                            webAddress(node.name()).toString());
+            Files.writeString(config(node.name()), copy);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot write in " + folder + ": " + failure, failure);
+        }
+        ConditionsFile old = ConditionsFile.read(conditions());
+        Map<Address, Party> nodes = new LinkedHashMap<>(old.nodes());
+        nodes.put(address, node);
+        write(new ConditionsFile(nodes, old.conditions(), old.realLoss()));
     }
 
     void write(ConditionsFile file) {

@@ -6,6 +6,7 @@ import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.platform.netty.NettyLoop;
@@ -66,6 +67,14 @@ public final class Inspector implements AutoCloseable {
         }
     }
 
+    /** Throws if the cluster does not make the change. */
+    void amend(Amendment amendment) {
+        AdminReply reply = admin.ask(new AdminRequest.Amend(amendment)).join();
+        if (!(reply instanceof AdminReply.Done)) {
+            throw new IllegalStateException(reason(reply));
+        }
+    }
+
     /** Forgets every failure that nobody observed, as an operator would who expects them. */
     public void dismissFailures() {
         Probe probe = new Probe(admin, CompletableFuture::join, (_, _) -> {});
@@ -88,7 +97,7 @@ public final class Inspector implements AutoCloseable {
         return switch (reply) {
             case AdminReply.Refused(String reason) -> reason;
             case AdminReply.Unavailable(String reason) -> reason;
-            default -> "an unexpected reply to a request for status";
+            default -> "an unexpected reply";
         };
     }
 }

@@ -3,6 +3,7 @@ package dev.vatline.cluster;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Origin;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.inject.Conditions;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,9 +41,9 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration START_PATIENCE_PER_NODE = Duration.ofSeconds(1);
 
     private final ClusterFiles files;
-    private final List<LocalNode> nodes;
     private final boolean temporary;
     private final Thread shutdownHook = new Thread(this::close, "stop-cluster");
+    private volatile List<LocalNode> nodes;
     private @Nullable Inspector inspector;
     private boolean keepFiles = System.getenv("VATLINE_KEEP") != null;
     private boolean closed;
@@ -218,6 +220,19 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Starts one more node for each item, in that region, and adds them to the running cluster. */
+    public void grow(List<String> regions) {
+        Iterator<Address> addresses = Ports.free(regions.size()).iterator();
+        List<LocalNode> added = regions.stream()
+                .map(region -> setUpNode(region, addresses.next()))
+                .toList();
+        start(added, _ -> {});
+        for (LocalNode node : added) {
+            node.awaitListening();
+            inspector().amend(new Amendment.Add(node.name(), node.region(), node.address()));
+        }
+    }
+
     /** Waits until every kernel has a leader that runs it, or throws and says what is wrong. */
     public void awaitServing(Duration limit) {
         require(limit, inspector().await(limit, health -> health.isServing() ? List.of() : health.problems()));
@@ -288,6 +303,19 @@ public final class LocalCluster implements AutoCloseable {
                 // The hook is running, or will find nothing left to do.
             }
         }
+    }
+
+    private synchronized LocalNode setUpNode(String region, Address address) {
+        if (closed) {
+            throw new IllegalStateException("the cluster has been stopped");
+        }
+        long rank =
+                1 + nodes.stream().filter(node -> node.region().equals(region)).count();
+        Party party = new Party(region + "-" + rank, region);
+        files.addNode(party, address, nodes.getFirst().name());
+        nodes = Stream.concat(nodes.stream(), Stream.of(new LocalNode(files, party, address, temporary)))
+                .toList();
+        return nodes.getLast();
     }
 
     private synchronized Inspector inspector() {

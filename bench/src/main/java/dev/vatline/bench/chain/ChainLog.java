@@ -77,6 +77,11 @@ public final class ChainLog {
         return OptionalLong.empty();
     }
 
+    /** Infinite if there is no such time. */
+    public static double secondsBetween(long fromNanos, OptionalLong toNanos) {
+        return toNanos.isPresent() ? (toNanos.getAsLong() - fromNanos) / 1e9 : Double.POSITIVE_INFINITY;
+    }
+
     synchronized Latencies all() {
         return timesOf(entries);
     }

@@ -71,9 +71,9 @@ final class Generator {
      *
      * @param shareOfCapacity if it is given, it sets the load in place of the settings' scale
      */
-    Figures run(OptionalDouble shareOfCapacity, BiConsumer<ChainLog, Figures> script) {
+    Figures run(PeakRun.Start start, OptionalDouble shareOfCapacity, BiConsumer<ChainLog, Figures> script) {
         Figures figures = new Figures();
-        Stopwatch stopwatch = start(() -> {
+        Stopwatch stopwatch = start(start, () -> {
             if (shareOfCapacity.isEmpty()) {
                 return settings.scale();
             }
@@ -92,9 +92,9 @@ final class Generator {
         return figures;
     }
 
-    private Stopwatch start(DoubleSupplier scale) {
+    private Stopwatch start(PeakRun.Start start, DoubleSupplier scale) {
         meet("joined");
-        setUp();
+        setUp(start);
         Stopwatch stopwatch = new Stopwatch(client, layout, settings, share.generator(), progress);
         meet("linked");
         if (settings.load() == ChainBench.Load.PEAK) {
@@ -111,7 +111,7 @@ final class Generator {
     }
 
     private Figures measure(Costs costs) {
-        Stopwatch stopwatch = start(settings::scale);
+        Stopwatch stopwatch = start(PeakRun.Start.PINNED, settings::scale);
         // A reading calls every desk and node at once. That is no part of the load, so no timed chain is under way.
         Duration margin = settings.warmUp().dividedBy(5);
         stopwatch.run(settings.warmUp().minus(margin), false);
@@ -151,7 +151,7 @@ final class Generator {
         }
     }
 
-    private void setUp() {
+    private void setUp(PeakRun.Start start) {
         progress.accept("creating " + numbers.size() + " of " + layout.stations.size() + " vats");
         Plan plan = layout.plan;
         stations = Results.each(
@@ -160,7 +160,7 @@ final class Generator {
                 number -> Promise.of(client.create(
                         plan.nameOf(number),
                         Station.class,
-                        Blueprint.of(StationVat.class, plan, number).onKernel(layout.kernelOf(number)))));
+                        Blueprint.of(StationVat.class, plan, number).onKernel(kernelOf(number, start)))));
         meet("created");
         progress.accept("linking them");
         int accounts = settings.load() == ChainBench.Load.PEAK ? ACCOUNTS_PER_DESK : 0;
@@ -170,6 +170,12 @@ final class Generator {
                     .toList();
             return Promise.of(stations.get(index).open(chosen));
         });
+    }
+
+    /** Stations are numbered in the order of their popularity. */
+    private int kernelOf(int station, PeakRun.Start start) {
+        boolean isCrowded = start == PeakRun.Start.CROWDED && station < layout.stations.size() / 3;
+        return layout.kernelOf(isCrowded ? layout.plan.station(layout.plan.regionOf(station), 0) : station);
     }
 
     /** The calls a second that the cluster answers when it is never short of work. */

@@ -4,13 +4,45 @@ import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Nodes;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
+import java.time.Duration;
 import java.util.OptionalDouble;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The load and the timed chains of {@link ChainBench}, for as long as a script does something to the cluster. */
 public final class PeakRun {
+    /** Between regions, one way. */
+    public static final double DELAY_MILLIS = 40;
+
+    private static final int VATS_PER_NODE = 50;
+    private static final double CHAINS_PER_SECOND = 20;
+
+    /** Where the vats start. */
+    public enum Start {
+        /** Spread evenly over the kernels, for good. */
+        PINNED,
+        /** Spread evenly, and free to move. */
+        EVEN,
+        /** As {@link #EVEN}, but the busiest third of each region's vats are in its first kernel. */
+        CROWDED
+    }
+
     private PeakRun() {}
+
+    /** The usual settings: far chains beside this multiple of the peak. */
+    public static ChainBench.Settings farChains(double scale, Duration warmUp, Duration length, long seed) {
+        return new ChainBench.Settings(
+                ChainBench.Shape.FAR,
+                ChainBench.Load.PEAK,
+                scale,
+                VATS_PER_NODE,
+                CHAINS_PER_SECOND,
+                false,
+                DELAY_MILLIS,
+                warmUp,
+                length,
+                seed);
+    }
 
     /**
      * Sets the load up, warms it up and plays the script. It then drains the load and checks every answer.
@@ -25,7 +57,7 @@ public final class PeakRun {
             ChainBench.Settings settings,
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
-        return run(OptionalDouble.empty(), cluster, region, settings, progress, script);
+        return run(Start.PINNED, OptionalDouble.empty(), cluster, region, settings, progress, script);
     }
 
     /** As {@link #run}, with a share of the capacity in place of the settings' scale. It measures the capacity first. */
@@ -36,10 +68,21 @@ public final class PeakRun {
             ChainBench.Settings settings,
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
-        return run(OptionalDouble.of(share), cluster, region, settings, progress, script);
+        return run(Start.PINNED, OptionalDouble.of(share), cluster, region, settings, progress, script);
+    }
+
+    /** As {@link #run}, from the first region, with vats that the cluster may move. */
+    public static Figures movable(
+            Start start,
+            LocalCluster cluster,
+            ChainBench.Settings settings,
+            Consumer<String> progress,
+            BiConsumer<ChainLog, Figures> script) {
+        return run(start, OptionalDouble.empty(), cluster, cluster.regions().getFirst(), settings, progress, script);
     }
 
     private static Figures run(
+            Start start,
             OptionalDouble share,
             LocalCluster cluster,
             String region,
@@ -47,8 +90,8 @@ public final class PeakRun {
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
         try (Client client = Client.connect(cluster.clientOptions(region))) {
-            Figures figures =
-                    new Generator(client, settings, new ChainBench.Share("local", 0, 1), progress).run(share, script);
+            Figures figures = new Generator(client, settings, new ChainBench.Share("local", 0, 1), progress)
+                    .run(start, share, script);
             return figures.put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
         }
     }

@@ -1,5 +1,6 @@
 package dev.vatline.bench.load;
 
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -23,6 +24,10 @@ public final class OpenLoop {
             sleepUntil(scheduledNanos);
             operation.start(number, scheduledNanos);
         }
+    }
+
+    public static void sleep(Duration length) {
+        sleepUntil(System.nanoTime() + length.toNanos());
     }
 
     public static void sleepUntil(long nanos) {

@@ -45,9 +45,6 @@ public final class RecoverBench {
     private static final int HOT_KERNEL = 0;
 
     private static final double SHARE_OF_CAPACITY = 0.55;
-    private static final int VATS_PER_NODE = 50;
-    private static final double CHAINS_PER_SECOND = 20;
-    private static final double DELAY_MILLIS = 40;
 
     private static final Duration CALM = Duration.ofSeconds(15);
     private static final Duration CUT = Duration.ofSeconds(30);
@@ -74,7 +71,7 @@ public final class RecoverBench {
     }
 
     public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
-        ClusterPlan plan = ChainBench.plan(settings.nodes, Conditions.NONE.withDelayMillis(DELAY_MILLIS))
+        ClusterPlan plan = ChainBench.plan(settings.nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
                 .javaOptions(javaOptions);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan)) {
@@ -83,17 +80,8 @@ public final class RecoverBench {
     }
 
     private Figures run() {
-        var load = new ChainBench.Settings(
-                ChainBench.Shape.FAR,
-                ChainBench.Load.PEAK,
-                settings.scale.orElse(1),
-                VATS_PER_NODE,
-                CHAINS_PER_SECOND,
-                false,
-                DELAY_MILLIS,
-                settings.warmUp,
-                CALM.plus(CUT).plus(settings.patience),
-                settings.seed);
+        var load = PeakRun.farChains(
+                settings.scale.orElse(1), settings.warmUp, CALM.plus(CUT).plus(settings.patience), settings.seed);
         // From here, every chain starts in the victim's region.
         String region = cluster.regions().getLast();
         return settings.scale.isPresent()
@@ -106,7 +94,7 @@ public final class RecoverBench {
         try (Callers callers = new Callers(cluster.clientOptions(victim.region()), HOT_KERNEL, clients);
                 NodeWatch watch = new NodeWatch(cluster, victim)) {
             long calmNanos = System.nanoTime();
-            sleep(CALM);
+            OpenLoop.sleep(CALM);
             long faultNanos = System.nanoTime();
             double usualMillis = chains.between(calmNanos, faultNanos).millisAt(99);
             strike();
@@ -118,8 +106,8 @@ public final class RecoverBench {
             double turnsBefore = watch.turnsPerSecond(calmNanos, faultNanos);
             figures.put("p99_before_ms", usualMillis)
                     .put("turns_before_per_s", turnsBefore)
-                    .put("recovery_s", secondsBetween(healedNanos, usualNanos))
-                    .put("rejoin_s", secondsBetween(healedNanos, watch.wellSince(healedNanos)))
+                    .put("recovery_s", ChainLog.secondsBetween(healedNanos, usualNanos))
+                    .put("rejoin_s", ChainLog.secondsBetween(healedNanos, watch.wellSince(healedNanos)))
                     .put("elections", (double) watch.elections())
                     .put("backlog_goodput_share", watch.turnsPerSecond(healedNanos, endNanos) / turnsBefore)
                     .put("worst_ms", chains.between(faultNanos, endNanos).millisAt(100));
@@ -133,13 +121,13 @@ public final class RecoverBench {
                 progress.accept("cutting " + victim.region() + " off for " + CUT.toSeconds() + " s");
                 Conditions usual = cluster.conditions();
                 cluster.setConditions(usual.withPartition(victim.region(), Rule.ELSEWHERE));
-                sleep(CUT);
+                OpenLoop.sleep(CUT);
                 cluster.setConditions(usual);
             }
             case SQUEEZE -> {
                 progress.accept("starving " + victim.name() + " for " + SQUEEZE.toSeconds() + " s");
                 victim.slowTo(SQUEEZED_SHARE);
-                sleep(SQUEEZE);
+                OpenLoop.sleep(SQUEEZE);
                 victim.resume();
             }
             case CLIENTS -> {
@@ -153,20 +141,12 @@ public final class RecoverBench {
     private OptionalLong awaitUsual(ChainLog chains, NodeWatch watch, long healedNanos, double usualMillis) {
         OptionalLong usualNanos = OptionalLong.empty();
         while (usualNanos.isEmpty() && System.nanoTime() - healedNanos < settings.patience.toNanos()) {
-            sleep(Duration.ofSeconds(1));
+            OpenLoop.sleep(Duration.ofSeconds(1));
             OptionalLong wellNanos = watch.wellSince(healedNanos);
             if (wellNanos.isPresent()) {
                 usualNanos = chains.usualSince(wellNanos.getAsLong(), usualMillis, LASTING);
             }
         }
         return usualNanos;
-    }
-
-    private static double secondsBetween(long fromNanos, OptionalLong toNanos) {
-        return toNanos.isPresent() ? (toNanos.getAsLong() - fromNanos) / 1e9 : Double.POSITIVE_INFINITY;
-    }
-
-    private static void sleep(Duration length) {
-        OpenLoop.sleepUntil(System.nanoTime() + length.toNanos());
     }
 }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             PromisesCommand.class,
             OverloadCommand.class,
             RecoverCommand.class,
+            BalanceCommand.class,
             SizesCommand.class,
             LogCommand.class
         })

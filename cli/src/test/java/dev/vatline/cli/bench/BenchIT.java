@@ -69,6 +69,15 @@ class BenchIT {
     }
 
     @Test
+    void aClusterIsDoubledUnderLoad() throws Exception {
+        JsonNode figures = figures(start("balance grow --nodes 3 --scale 0.1 --warm-up 0 --seconds 5"));
+
+        assertThat(figures.get("p99_before_ms").asDouble()).isGreaterThan(440);
+        assertThat(figures.get("p99_after_ms").asDouble()).isGreaterThan(440);
+        assertThat(figures.propertyNames()).contains("settled_s", "vats_moved", "worst_pause_ms");
+    }
+
+    @Test
     void callsAreCounted() throws Exception {
         JsonNode figures = figures(start("calls --objects 50 --in-flight 40 --kernels 1 --seconds 1 --warm-up 0"));
 
