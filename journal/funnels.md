@@ -57,3 +57,23 @@ the baseline's 480 to 498, so it was raised to eight. That guess was not borne o
   the funnel. They now belong to a kernel.
 - **That silence finds every broken funnel.** A sender that was cut off from its funnel alone went direct, was offered the same funnel,
   and stalled for 2.9 s. It now stays direct while that connection's ping is unanswered. A review found this and the one above.
+
+## Against a fixed second level
+
+The rival was to send every packet into another region through one of a few fixed relays, as many as the square root of the region's size.
+A sender then needs two connections between regions and not 400, and there is no special case for a crowd. It is commit bd0367f
+(`-Dvatline.relays=true`), which the next commit removed. Each figure is one run of `vatline sim cut`, whose machines have 1.6 cores to spare.
+
+| | Funnels | Fixed relays |
+|---|---|---|
+| 600 nodes: far p99 | 464 ms | 490 ms |
+| p99 of a call to the hot account | 94 ms | 152 ms |
+| Cores of the hot machine | 0.73 | 1.00 |
+| Recovery from the cut | 13.0 s | 14.0 s |
+| 120 nodes, each making 420 calls a second: cores of an ordinary node | 0.36 to 0.46 | 0.36 to 0.38 |
+| Cores of a relay | | 0.70 |
+
+Funnels won. The relays added a hop and a wait to every crossing, and did nothing for the third of the hot account's calls that come from its own
+region. They saved an ordinary node almost nothing, since it has too few packets to batch even on one connection. A relay's extra 0.35 of a core
+would be about 0.8 among 600, because its share of the region grows with the square root. The hope that fewer handshakes would speed up the recovery was
+wrong too. The relays had no way around a dead relay yet, which would have been more code. Neither was timed on real machines here.

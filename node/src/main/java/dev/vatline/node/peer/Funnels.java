@@ -47,7 +47,6 @@ public final class Funnels {
     private final Self self;
     private final Channels channels;
     private final Crowding crowding;
-    private final FixedRelays relays;
 
     /** By kernel, since a node's other kernels are on other loops, which may not be crowded. */
     private final Map<Integer, Offer> offers = new HashMap<>();
@@ -63,15 +62,10 @@ public final class Funnels {
         this.self = self;
         this.channels = channels;
         this.crowding = crowding;
-        relays = new FixedRelays(self);
     }
 
     /** As {@link Channels#send}, but a link's packet goes through a funnel if there is one. */
     boolean send(int node, Lane lane, PeerMessage message, boolean isAwaited) {
-        if (FixedRelays.IS_CHOSEN && message instanceof LinkPacket && relays.firstStop(node) != node) {
-            Relayed relayed = new Relayed(self.id(), node, true, lane, message.encode());
-            return channels.send(relays.firstStop(node), lane, relayed, isAwaited);
-        }
         if (message instanceof LinkPacket link) {
             Offer offer = offers.get(link.group());
             boolean isInward = offer != null && holds(offer, node);
@@ -132,9 +126,6 @@ public final class Funnels {
 
     /** Notes the way by which a packet for one of this loop's kernels came. */
     public void heard(Sender sender, LinkPacket link) {
-        if (FixedRelays.IS_CHOSEN) {
-            return;
-        }
         if (sender instanceof Beyond beyond) {
             cameBy.put(link.from(), beyond.funnel.node());
         } else if (cameBy.containsKey(link.from())) {

@@ -19,7 +19,7 @@ final class HotLoad {
     /** What each of 600 nodes sends to the first of 30,000 accounts at the peak. */
     private static final double HOT_CALLS_PER_SECOND = 12;
 
-    private static final double OTHER_CALLS_PER_SECOND = Integer.getInteger("vatline.otherCalls", 4);
+    private static final double OTHER_CALLS_PER_SECOND = 4;
     private static final int REGIONS = 3;
     private static final int PARTNERS_PER_REGION = 8;
     private static final int RAMP_SECONDS = 10;
@@ -94,10 +94,7 @@ final class HotLoad {
         for (int step = 0; step < RAMP_SECONDS; step++) {
             for (int kernel = step; kernel < branches.size(); kernel += RAMP_SECONDS) {
                 double share = sharesHotMachine(kernel) ? 1 / scale : 1;
-                branches.get(kernel)
-                        .start(
-                                share * HOT_CALLS_PER_SECOND,
-                                (sharesHotMachine(kernel) ? 4 : OTHER_CALLS_PER_SECOND) / scale);
+                branches.get(kernel).start(share * HOT_CALLS_PER_SECOND, OTHER_CALLS_PER_SECOND / scale);
             }
             world.run(Duration.ofSeconds(1));
         }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,10 +131,7 @@ public final class RegionCut {
 
     private void pass(String phase, long seconds) {
         for (long second = 0; second < seconds; second++) {
-            List<SimulatedNode> watched = Stream.concat(
-                            HOT_NODES.stream(), Stream.of("west-5", "west-" + (options.nodes / 3 - 1)))
-                    .map(world::node)
-                    .toList();
+            List<SimulatedNode> watched = HOT_NODES.stream().map(world::node).toList();
             long[] spent = watched.stream()
                     .mapToLong(node -> node.host().processor().spentNanos())
                     .toArray();
