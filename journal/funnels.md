@@ -70,10 +70,10 @@ A sender then needs two connections between regions and not 400, and there is no
 | p99 of a call to the hot account | 94 ms | 152 ms |
 | Cores of the hot machine | 0.73 | 1.00 |
 | Recovery from the cut | 13.0 s | 14.0 s |
-| 120 nodes, each making 420 calls a second: cores of an ordinary node | 0.36 to 0.46 | 0.36 to 0.38 |
+| 120 nodes, each making 420 calls a second: cores of an ordinary node | 0.40 and 0.45 | 0.37 |
 | Cores of a relay | | 0.70 |
 
 Funnels won. The relays added a hop and a wait to every crossing, and did nothing for the third of the hot account's calls that come from its own
-region. They saved an ordinary node almost nothing, since it has too few packets to batch even on one connection. A relay's extra 0.35 of a core
-would be about 0.8 among 600, because its share of the region grows with the square root. The hope that fewer handshakes would speed up the recovery was
+region. They saved an ordinary node only about a tenth, since it has few packets to batch even on one connection. A relay's extra third of a core
+would be about 0.7 among 600, because its share of the region grows with the square root. The hope that fewer handshakes would speed up the recovery was
 wrong too. The relays had no way around a dead relay yet, which would have been more code. Neither was timed on real machines here.
