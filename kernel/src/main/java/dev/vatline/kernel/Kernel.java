@@ -84,6 +84,15 @@ public interface Kernel {
     /** The vats and sessions that have lately taken the most time, busiest first. */
     List<VatLoad> busiestVats(int limit);
 
+    /**
+     * Asks the directory to move one of this kernel's vats, for the sake of balance. It is safe to repeat. Nothing happens
+     * if the vat was placed by its maker, or the other kernel is in another region.
+     */
+    void askToMove(long vat, int kernel);
+
+    /** The moves of vats, from here or to here, that this kernel has not finished with. */
+    List<VatMove> moves();
+
     /** All the failures that nobody observed, oldest first. There may be millions: {@link #examine} reads them by the page. */
     List<Unobserved> failures();
 

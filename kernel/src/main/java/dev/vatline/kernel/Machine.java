@@ -72,6 +72,7 @@ final class Machine implements Kernel {
         }
         store.advanceTime(aheadFromMillis + (steadyMillis - aheadSinceMillis) / 2);
         protocol.links.setTime(steadyMillis);
+        hosting.moving.setTime(steadyMillis);
         hosting.meters.setTime(steadyMillis);
         if (!hasStarted) {
             hasStarted = true;
@@ -150,7 +151,7 @@ final class Machine implements Kernel {
         if (agenda.size() > 0 || shouldSeal()) {
             return 0;
         }
-        long sealMillis = Math.min(lazySealMillis, protocol.links.dueMillis());
+        long sealMillis = sealMillis();
         long untilSeal = sealMillis == NEVER ? NEVER : sealMillis - steadyMillis;
         long alarmMillis = Math.min(alarms.dueMillis(), hosting.clients.dueMillis());
         long untilAlarm = alarmMillis == NEVER ? NEVER : alarmMillis - store.timeMillis();
@@ -160,9 +161,7 @@ final class Machine implements Kernel {
     @Override
     public boolean shouldSeal() {
         noteLazyChanges();
-        return Math.min(lazySealMillis, protocol.links.dueMillis()) <= steadyMillis
-                || hosting.clients.dueMillis() <= store.timeMillis()
-                || store.isBatchFull();
+        return sealMillis() <= steadyMillis || hosting.clients.dueMillis() <= store.timeMillis() || store.isBatchFull();
     }
 
     @Override
@@ -179,6 +178,7 @@ final class Machine implements Kernel {
     public List<Output> seal() {
         long startNanos = pressure.nanos();
         List<Output> outputs = new ArrayList<>();
+        hosting.moving.seal();
         protocol.links.seal(outputs);
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();
@@ -248,6 +248,16 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public void askToMove(long vat, int kernel) {
+        hosting.moving.ask(vat, kernel);
+    }
+
+    @Override
+    public List<VatMove> moves() {
+        return hosting.moving.list();
+    }
+
+    @Override
     public List<Unobserved> failures() {
         return hosting.failures.list();
     }
@@ -306,12 +316,16 @@ final class Machine implements Kernel {
                 hosting.meters.charge(task.subject(), slice.elapsedNanos());
             }
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
-            case POSITION, SEAM, POSTPONED -> protocol.router.release(task);
+            case POSITION, SEAM, POSTPONED, RELAY -> protocol.router.release(task);
             case ABANDONED_LINK -> protocol.lostFrames.discardSome((int) task.subject());
             case LINGERING -> protocol.retirement.review((int) task.subject());
         }
         protocol.router.endStep();
         return steps;
+    }
+
+    private long sealMillis() {
+        return Math.min(Math.min(lazySealMillis, protocol.links.dueMillis()), hosting.moving.dueMillis());
     }
 
     private void noteLazyChanges() {

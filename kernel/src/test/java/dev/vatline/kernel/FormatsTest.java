@@ -19,6 +19,7 @@ import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Lineage;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Past;
 import dev.vatline.kernel.frame.Reply;
@@ -58,8 +59,9 @@ class FormatsTest {
     private static final Outcome.Failure FAILURE = new Outcome.Failure(Outcome.Certainty.THREW, "type", "why", "where");
     private static final Trace TRACE = new Trace(-1, 2, 3, 0x81, 5);
     private static final Watcher WATCHER = new Watcher(7, VAT, TICKET, POSITION, true, VIA);
-    private static final Charge CHARGE = new Charge(VAT, Charge.SESSION, 8);
-    private static final Copy OF_OBJECT = new Copy.OfObject(OBJECT, 9, new long[] {POSITION, POSITION - 1});
+    private static final Charge CHARGE = new Charge(Names.maker(VAT), VAT, Charge.SESSION, 8);
+    private static final Copy OF_OBJECT =
+            new Copy.OfObject(OBJECT, Names.maker(OBJECT), 9, new long[] {POSITION, POSITION - 1});
     private static final Copy OF_PROMISE = new Copy.OfPromise(
             PROMISE, Names.MAX_KERNELS - 1, POSITION, TICKET, new Past(VAT, new Call.Tag(TICKET - 4, Long.MAX_VALUE)));
     private static final Copy OF_SETTLED = new Copy.Settled(SETTLED, VIA, new Outcome.Reference(OBJECT));
@@ -92,9 +94,30 @@ class FormatsTest {
     }
 
     @ParameterizedTest
-    @MethodSource("frames")
+    @MethodSource({"frames", "framesOfMoves"})
     void aFrameComesBackWholeOrNotAtAll(Frame frame) {
         assertComesBack(frame, FormatsTest::encode, bytes -> Decoder.whole(bytes, Frame::read));
+    }
+
+    static Stream<Frame> framesOfMoves() {
+        List<MoveFrame.CopiedRow> rows = List.of(
+                new MoveFrame.CopiedRow(new byte[] {1}, new byte[] {2}), new MoveFrame.CopiedRow(new byte[] {3}, null));
+        Frame told = new MoveFrame.Told(VAT, PROMISE, TICKET, ANSWER);
+        return Stream.of(
+                new Frame.Credit(new Charge(Names.MAX_KERNELS - 2, VAT, Charge.SESSION, 8), false),
+                resolved(new Outcome.Reference(OBJECT), new Copy.OfObject(OBJECT, 0, 9, VIA)),
+                new MoveFrame.Detour(VAT, POSITION, call(PARCEL, Reply.NONE)),
+                new MoveFrame.Relayed(4, POSITION, POSITION - 1),
+                new MoveFrame.Reached(POSITION, OBJECT, 5, true),
+                told,
+                new MoveFrame.Undone(VAT, new byte[] {6}, true),
+                new MoveFrame.Forget(OBJECT),
+                new MoveFrame.Observe(RESOLVER),
+                new MoveFrame.Signal(MoveFrame.Step.SETTLED, VAT, TICKET, 7, 8),
+                new MoveFrame.Copied(VAT, rows),
+                new MoveFrame.Queued(new byte[] {9}, told),
+                new MoveFrame.Answered(TICKET, ANSWER),
+                new MoveFrame.Cut(VAT, 10, rows));
     }
 
     @Test
@@ -187,8 +210,9 @@ class FormatsTest {
         assertRefused(value("m", OBJECT), List.of(), "did not come with it");
         assertRefused(value("m", SETTLED), List.of(OF_SETTLED), "did not come with it");
         assertRefused(value("m"), List.of(OF_SETTLED), "did not come with it");
-        assertRefused(value("m", OBJECT), List.of(new Copy.OfObject(OBJECT, 0, Via.NONE)), "no weight");
-        assertRefused(value("m", VAT), List.of(new Copy.OfObject(VAT, 1, Via.NONE)), "cannot be passed");
+        assertRefused(value("m", OBJECT), List.of(new Copy.OfObject(OBJECT, 7, 0, Via.NONE)), "no weight");
+        assertRefused(
+                value("m", VAT), List.of(new Copy.OfObject(VAT, Names.maker(VAT), 1, Via.NONE)), "cannot be passed");
         assertRefused(call(PARCEL, Reply.to(Watcher.PROBE)), "no ticket");
         assertRefused(resolved(new Outcome.Reference(PROMISE), OF_PROMISE), "is a promise");
         assertRefused(resolved(new Outcome.Reference(OBJECT), OF_OBJECT, OF_PROMISE), "came with 2 copies");
@@ -200,7 +224,7 @@ class FormatsTest {
         long[] many = LongStream.range(0, 10).map(i -> PROMISE - 4 * i).toArray();
         for (Copy copy : List.of(
                 OF_PROMISE,
-                new Copy.OfObject(OBJECT, Integer.MAX_VALUE, many),
+                new Copy.OfObject(OBJECT, Names.maker(OBJECT), Integer.MAX_VALUE, many),
                 new Copy.Settled(SETTLED, many, new Outcome.Data(new Value(new byte[300], many))),
                 new Copy.Settled(
                         SETTLED,

@@ -43,6 +43,13 @@ class RandomRunsTest {
     }
 
     @Test
+    void everyPromiseHoldsWhileVatsMove() {
+        LongStream.range(0, SEEDS / 8)
+                .parallel()
+                .forEach(seed -> passed(Plan.of(seed).withMoves()));
+    }
+
+    @Test
     void noCallOrResolutionTakesAHiddenRoundTrip() {
         List<Punctuality.Report> reports = LongStream.range(0, SEEDS / 4)
                 .parallel()

@@ -83,6 +83,17 @@ public sealed interface Act {
     /** Ends the vat that has {@code object}, whose home must be this kernel. Only the system vat can. */
     record EndVat(long object) implements OfVat {}
 
+    /**
+     * Moves the vat that has {@code object} from this kernel to another, which must have its program. Only the system vat can,
+     * and until the move is over it can neither move that vat again nor end it.
+     *
+     * @param promise a fresh name. It resolves, to nothing, when the vat runs there.
+     */
+    record MoveVat(long object, int kernel, long promise) implements OfVat {}
+
+    /** Has this kernel learn where an object is now, so that the references to it that it passes on lead straight there. */
+    record Locate(long object) implements OfVat {}
+
     /** Runs the parked turns of a program's vats again, since its code has changed. Only the system vat can. */
     record RetryParked(String program) implements OfVat {}
 

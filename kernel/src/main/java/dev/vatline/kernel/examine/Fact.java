@@ -2,6 +2,7 @@ package dev.vatline.kernel.examine;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.VatLoad;
+import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.ParkedTurn;
@@ -127,6 +128,12 @@ public sealed interface Fact {
 
     /** An object, and the vat that has it. */
     record Exported(long name, long vat) implements Fact {}
+
+    /** The kernel that a vat has moved to. Its birth kernel always knows. */
+    record Whereabouts(int kernel) implements Fact {}
+
+    /** A move from this kernel. */
+    record Leaving(VatMove move) implements Fact {}
 
     /** A vat or a client's session. */
     record Hosted(

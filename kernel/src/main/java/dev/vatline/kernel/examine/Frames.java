@@ -5,6 +5,7 @@ import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
@@ -26,6 +27,12 @@ public final class Frames {
         Site site = new Site(space, owner, index, obstacle);
         return switch (frame) {
             case Call call -> site.call(call);
+            case MoveFrame.Detour detour -> at(space, owner, index, detour.frame(), obstacle);
+            case MoveFrame.Queued queued -> at(space, owner, index, queued.frame(), obstacle);
+            case MoveFrame.Told told ->
+                at(space, owner, index, new Frame.Resolved(told.vat(), told.ticket(), told.answer()), obstacle);
+            case MoveFrame _ ->
+                site.other(Fact.Resting.Kind.COUNT, Names.NONE, Names.NONE, Names.NONE, LongStream.empty());
             case Frame.Count count ->
                 site.other(Fact.Resting.Kind.COUNT, count.target(), Names.NONE, Names.NONE, LongStream.empty());
             case Frame.Watch watch ->

@@ -21,10 +21,11 @@ public sealed interface Copy {
     /**
      * An object or a resolver.
      *
+     * @param home where its giver sends to, which its vat may have left
      * @param weight its share of the home's count
      * @param fence what the recipient's frames must follow
      */
-    record OfObject(long name, long weight, long[] fence) implements Copy {}
+    record OfObject(long name, int home, long weight, long[] fence) implements Copy {}
 
     /**
      * An unresolved promise. The giver has sent a watch for the recipient's kernel, and that added one to its count.
@@ -67,7 +68,12 @@ public sealed interface Copy {
     default void write(Encoder out) {
         out.name(name());
         switch (this) {
-            case OfObject object -> out.number(object.weight).names(object.fence);
+            case OfObject object -> {
+                if (object.home != Names.maker(object.name)) {
+                    out.number(0).number(object.home);
+                }
+                out.number(object.weight).names(object.fence);
+            }
             case OfPromise promise ->
                 out.flag(false)
                         .number(promise.home)
@@ -81,7 +87,7 @@ public sealed interface Copy {
     static Copy read(Decoder in) {
         long name = in.name();
         return switch (Names.kind(name)) {
-            case OBJECT, RESOLVER -> new OfObject(name, readWeight(in), in.names());
+            case OBJECT, RESOLVER -> readObject(name, in);
             case PROMISE ->
                 in.flag()
                         ? new Settled(name, in.names(), Answer.readFinal(in))
@@ -91,12 +97,15 @@ public sealed interface Copy {
         };
     }
 
-    private static long readWeight(Decoder in) {
-        int weight = in.count();
+    /** A zero in place of the weight says that a home comes first. Without one, the home is the maker. */
+    private static OfObject readObject(long name, Decoder in) {
+        int first = in.count();
+        int home = first == 0 ? in.below(Names.MAX_KERNELS) : Names.maker(name);
+        int weight = first == 0 ? in.count() : first;
         if (weight == 0) {
             throw new MalformedException("a copy has no weight");
         }
-        return weight;
+        return new OfObject(name, home, weight, in.names());
     }
 
     /** Reads the copies of a value, and checks that they leave out nothing that it or they mention. */

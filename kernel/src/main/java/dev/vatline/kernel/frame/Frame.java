@@ -6,6 +6,7 @@ import dev.vatline.base.Encoder;
 /** What one kernel says to another, or to itself. All frames share one order, which the gate keeps. */
 public sealed interface Frame
         permits Call,
+                MoveFrame,
                 Frame.Count,
                 Frame.Watch,
                 Frame.Resolved,
@@ -89,6 +90,7 @@ public sealed interface Frame
     default void write(Encoder out) {
         switch (this) {
             case Call call -> call.writeFields(out.tag(0));
+            case MoveFrame move -> move.writeFields(out.tag(MoveFrame.TAG));
             case Count(long target, long change) ->
                 out.tag(1).name(target).flag(change < 0).number(Math.abs(change));
             case Watch watch ->
@@ -117,9 +119,13 @@ public sealed interface Frame
     }
 
     static Frame read(Decoder in) {
-        int tag = in.tag();
+        return read(in.tag(), in);
+    }
+
+    static Frame read(int tag, Decoder in) {
         return switch (tag) {
             case 0 -> Call.readFields(in);
+            case MoveFrame.TAG -> MoveFrame.readFields(in);
             case 1 -> new Count(in.name(), in.flag() ? -in.amount() : in.amount());
             case 2 -> new Watch(in.name(), in.flag(), Watcher.read(in));
             case 3 -> new Resolved(in.name(), in.name(), Answer.readFields(in));

@@ -6,6 +6,7 @@ import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,7 @@ public final class Envelope {
         return Costs.FRAME_BYTES
                 + switch (frame()) {
                     case Call call -> call.steps().sizeBytes();
+                    case MoveFrame move -> move.sizeBytes();
                     case Frame.Resolved resolved -> resolved.answer().sizeBytes();
                     case Frame.Resolve(long _, Answer answer) -> answer.sizeBytes();
                     default -> 0L;

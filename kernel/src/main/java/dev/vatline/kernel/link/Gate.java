@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
@@ -11,6 +12,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,10 @@ public final class Gate {
     private static final int FOR_POSITION = 0;
     private static final int FOR_SEAM = 1;
     private static final int FOR_LATER = 2;
+    private static final int FOR_RELAY = 3;
+
+    /** What {@code nextKernel} says of a frame that is not for an object. */
+    public static final int NOT_FOR_OBJECT = -1;
 
     /** How far the link from one kernel has got. */
     static final class Arrivals {
@@ -64,16 +70,19 @@ public final class Gate {
     private final Agenda agenda;
     private final Seams seams;
     private final Abandonments abandonments;
+    private final ToIntFunction<Frame> nextKernel;
     private final Gaps gaps;
     private final Table<Arrivals> arrivals;
     private final Table<Parked> parked;
     private final Table<Long> obstacles;
 
-    public Gate(Store store, Agenda agenda, Seams seams, Abandonments abandonments) {
+    /** {@code nextKernel} says where a frame for an object goes from here: this kernel, if its vat is here. */
+    public Gate(Store store, ToIntFunction<Frame> nextKernel, Agenda agenda, Seams seams, Abandonments abandonments) {
         this.abandonments = abandonments;
         this.store = store;
         this.agenda = agenda;
         this.seams = seams;
+        this.nextKernel = nextKernel;
         gaps = new Gaps(store);
         arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
         obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
@@ -110,6 +119,7 @@ public final class Gate {
         int kind = switch (task.kind()) {
             case SEAM -> FOR_SEAM;
             case POSTPONED -> FOR_LATER;
+            case RELAY -> FOR_RELAY;
             default -> FOR_POSITION;
         };
         Long position = obstacles.remove(task.subject(), kind);
@@ -124,6 +134,34 @@ public final class Gate {
         Arrivals link = Objects.requireNonNull(arrivals.edit(Position.sender(position), 0));
         link.parked--;
         return tryToPass(frame.envelope, link) ? frame.envelope : null;
+    }
+
+    /** Keeps the position of a frame that has just left the gate from having passed, until {@link #endRelay}. */
+    public void holdRelayed(long position, MoveFrame.Relayed relayed) {
+        Envelope standIn = new Envelope(store.kernel(), position, Fence.NONE, SendQueue.SHARED);
+        standIn.fill(relayed);
+        Fact.Obstacle obstacle = new Fact.Obstacle(position, false, store.timeMillis());
+        if (parked.put(position, 0, new Parked(standIn, Position.NONE, obstacle)) == null) {
+            countParked(Objects.requireNonNull(arrivals.edit(Position.sender(position), 0)), position);
+        }
+    }
+
+    public MoveFrame.Relayed endRelay(long position) {
+        Parked standIn = Objects.requireNonNull(parked.remove(position, 0));
+        Objects.requireNonNull(arrivals.edit(Position.sender(position), 0)).parked--;
+        if (obstacles.peek(position, FOR_RELAY) != null) {
+            agenda.add(Agenda.Kind.RELAY, position);
+        }
+        return (MoveFrame.Relayed) standIn.envelope.frame();
+    }
+
+    /** What a frame that has just left the gate must follow, at the kernel that it is relayed to. */
+    public long[] relayedFence(Envelope envelope) {
+        return Arrays.stream(envelope.after())
+                .mapToObj(this::relayed)
+                .filter(Objects::nonNull)
+                .mapToLong(MoveFrame.Relayed::position)
+                .toArray();
     }
 
     boolean hasPassed(long position) {
@@ -195,12 +233,14 @@ public final class Gate {
     }
 
     private boolean tryToPass(Envelope envelope, Arrivals link) {
-        long obstacle = firstUnpassed(envelope.after());
+        long obstacle = firstUnpassed(envelope);
         if (obstacle != Position.NONE) {
-            park(envelope, link, obstacle, FOR_POSITION);
+            park(envelope, link, obstacle, relayed(obstacle) == null ? FOR_POSITION : FOR_RELAY);
             return false;
         }
-        if (envelope.frame() instanceof Frame.Splice splice && !seams.admits(splice, envelope)) {
+        if (MoveFrame.inside(envelope.frame()) instanceof Frame.Splice splice
+                && nextKernel.applyAsInt(envelope.frame()) == store.kernel()
+                && !seams.admits(splice, envelope)) {
             park(envelope, link, splice.ticket(), FOR_SEAM);
             return false;
         }
@@ -213,9 +253,24 @@ public final class Gate {
         return true;
     }
 
-    private long firstUnpassed(long[] after) {
-        for (long position : after) {
-            if (!hasPassed(position) && !isLost(position)) {
+    private MoveFrame.@Nullable Relayed relayed(long position) {
+        Parked frame = parked.peek(position, 0);
+        return frame != null && frame.envelope.frame() instanceof MoveFrame.Relayed relayed ? relayed : null;
+    }
+
+    /** A relayed frame has been acted on here. It holds up only those for its object that would take another way. */
+    private boolean mayFollowRelayed(Frame frame, long position) {
+        MoveFrame.Relayed relayed = relayed(position);
+        if (relayed == null) {
+            return false;
+        }
+        int next = nextKernel.applyAsInt(frame);
+        return next == NOT_FOR_OBJECT || next == relayed.kernel();
+    }
+
+    private long firstUnpassed(Envelope envelope) {
+        for (long position : envelope.after()) {
+            if (!hasPassed(position) && !mayFollowRelayed(envelope.frame(), position) && !isLost(position)) {
                 return position;
             }
         }
@@ -231,7 +286,11 @@ public final class Gate {
                         envelope,
                         next == null ? Position.NONE : next,
                         new Fact.Obstacle(obstacle, kind == FOR_SEAM, store.timeMillis())));
+        countParked(link, envelope.position());
+    }
+
+    private static void countParked(Arrivals link, long position) {
         link.parked++;
-        link.lowestParked = Math.min(link.lowestParked, Position.sequence(envelope.position()));
+        link.lowestParked = Math.min(link.lowestParked, Position.sequence(position));
     }
 }

@@ -15,6 +15,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,6 +120,19 @@ public final class Links {
             link(receiver).transmitBy(nowMillis, true);
             touch(link(receiver));
         }
+    }
+
+    /** Hurries every link with frames that may not have passed. Returns the last of each, with its receiver as the sender. */
+    public long[] hurryUnpassed() {
+        int[] receivers = IntStream.concat(
+                        IntStream.of(self),
+                        links.keySet().stream().mapToInt(peer -> peer).sorted())
+                .filter(receiver -> passed(receiver) < sent(receiver))
+                .toArray();
+        Arrays.stream(receivers).forEach(this::hurry);
+        return Arrays.stream(receivers)
+                .mapToLong(receiver -> Position.of(receiver, sent(receiver)))
+                .toArray();
     }
 
     /** The next frame that this kernel has sent to itself. It must go to the gate at once. */

@@ -136,7 +136,7 @@ public final class CLists {
     Entry adopt(long holder, Copy.OfObject copy) {
         Entry entry = entries.edit(holder, copy.name());
         if (entry == null) {
-            entry = add(holder, new Handle(copy.name(), Names.maker(copy.name()), Fence.NONE, 0));
+            entry = add(holder, new Handle(copy.name(), copy.home(), Fence.NONE, 0));
         } else if (entry.mentions == 0) {
             doubt(holder, copy.name());
         }
@@ -168,6 +168,14 @@ public final class CLists {
         }
     }
 
+    /** Replaces or removes an entry of a vat that does not run here. Nothing else changes with it. */
+    void putCopy(long vat, long name, @Nullable Entry entry) {
+        count(entries.remove(vat, name), -1);
+        if (entry != null) {
+            count(entries.add(vat, name, entry), 1);
+        }
+    }
+
     void doubt(long holder, long name) {
         doubtful.add(new Key(holder, name));
     }
@@ -175,6 +183,11 @@ public final class CLists {
     @Nullable
     Key takeDoubtful() {
         return doubtful.poll();
+    }
+
+    private void count(@Nullable Entry entry, int change) {
+        objects += entry == null || Names.isPromise(entry.handle.name) ? 0 : change;
+        settled += entry == null || entry.outcome == null ? 0 : change;
     }
 
     private Sizes storedSizes() {

@@ -6,9 +6,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.flow.Window;
-import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Charge;
-import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Alarms;
@@ -127,7 +125,7 @@ public final class Connections {
                 && new SplittableRandom(Position.of(kernel, links.sent(kernel))).nextLong(quantum) >= bytes) {
             return null;
         }
-        Charge charge = new Charge(actor.vat(), connection, Math.max(bytes, quantum));
+        Charge charge = new Charge(store.kernel(), actor.vat(), connection, Math.max(bytes, quantum));
         connections.editOrAdd(actor.vat(), connection, Connection::new).undeliveredBytes += charge.bytes();
         return charge;
     }
@@ -253,10 +251,7 @@ public final class Connections {
         boolean hasMoreToTell = row.isCut && !row.fearingCut.isEmpty();
         row.isCut &= !hasRoom || hasMoreToTell;
         for (int i = 0; i < STEP_WAITERS && hasRoom && !row.isCut && !row.wantingRoom.isEmpty(); i++) {
-            places.resolve(
-                    Objects.requireNonNull(waiters.pop(row.wantingRoom)),
-                    new Answer(Outcome.Data.NOTHING, List.of(), Via.NONE),
-                    false);
+            places.settle(Objects.requireNonNull(waiters.pop(row.wantingRoom)), Outcome.Data.NOTHING);
         }
         boolean waits = row.isCut || !row.wantingRoom.isEmpty();
         // A credit comes when the count falls, but nothing comes when the link clears.

@@ -6,6 +6,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Past;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Roster;
 import dev.vatline.wire.Outcome;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ public final class Entry {
 
     boolean isLingering;
 
+    /** If its vat has moved since it was added: the kernel where that was, which keeps its ticket. */
+    int origin = Homes.NOWHERE;
+
     /** How many times a client holds it, and which of its incarnations does. */
     public long kept;
 
@@ -69,8 +73,11 @@ public final class Entry {
 
     long[] via = Via.NONE;
 
-    /** The sequence number of its last call that went straight to its value, or of the splice behind those that did not. */
-    long lastDirectCall;
+    /**
+     * The sequence number of its last call that went straight to its value, or of the splice behind those that did not. In
+     * place of a sender, it has one more than the kernel that it went to, or zero for the value's maker.
+     */
+    private long lastDirectCall;
 
     /** Whether its value may lead back to it, through other settled promises. */
     boolean mayLoop;
@@ -115,6 +122,28 @@ public final class Entry {
         return outcome == null && Names.isPromise(handle.name);
     }
 
+    void noteDirectCall(Handle value, long position) {
+        int away = value.home == Names.maker(value.name) ? 0 : value.home + 1;
+        lastDirectCall = Position.of(away, Position.sequence(position));
+    }
+
+    long lastDirectSequence() {
+        return Position.sequence(lastDirectCall);
+    }
+
+    int lastDirectKernel(long object) {
+        int away = Position.sender(lastDirectCall);
+        return away == 0 ? Names.maker(object) : away - 1;
+    }
+
+    /** Drops the sequence numbers of the kernel that it has come from. It stays until all of those have passed instead. */
+    void arriveFrom(int source) {
+        origin = origin == Homes.NOWHERE ? source : origin;
+        lastFrame = 0;
+        lastDirectCall = 0;
+        isLingering = false;
+    }
+
     /** What a copy of this unresolved promise follows. */
     @Nullable
     Past past(long holder) {
@@ -150,7 +179,7 @@ public final class Entry {
         handle.write(out);
         out.number(mentions)
                 .number(lastFrame)
-                .flag(isLingering)
+                .number(2L * (origin - Homes.NOWHERE) + (isLingering ? 1 : 0))
                 .number(kept)
                 .number(keeper)
                 .optional(cut, Outcome::write);
@@ -172,7 +201,9 @@ public final class Entry {
         Entry entry = new Entry(Handle.read(in));
         entry.mentions = in.number();
         entry.lastFrame = in.number();
-        entry.isLingering = in.flag();
+        int originAndLingering = in.count();
+        entry.origin = originAndLingering / 2 + Homes.NOWHERE;
+        entry.isLingering = originAndLingering % 2 == 1;
         entry.kept = in.number();
         entry.keeper = in.number();
         entry.cut = in.optional(Outcome::readFailure);

@@ -1,6 +1,9 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.link.Gate;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -10,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** The objects and resolvers whose home is here, and their counts. */
 public final class Exports {
     private final Table<Export> exports;
+    private final int self;
+    private final Homes homes;
     private final Mailboxes mailboxes;
     private final long host;
     private final Export hostExport;
 
-    public Exports(Store store, Mailboxes mailboxes) {
+    public Exports(Store store, Homes homes, Mailboxes mailboxes) {
+        self = store.kernel();
+        this.homes = homes;
         this.mailboxes = mailboxes;
         exports = store.table(Space.EXPORTS, Export::write, Export::read);
         host = Names.host(store.kernel());
@@ -23,6 +30,7 @@ public final class Exports {
 
     public void addObject(long object, long vat) {
         exports.add(object, 0, new Export(vat, Names.NONE));
+        homes.objectMade(vat);
     }
 
     public void addResolver(long resolver, long promise) {
@@ -71,7 +79,7 @@ public final class Exports {
         if (mailboxes.isOpen(export.vat)) {
             export.collectedBy = mailboxes.post(export.vat, new Mail.Unheld(name)) + 1;
         } else {
-            exports.remove(name, 0);
+            remove(name);
         }
         return export.promise;
     }
@@ -83,6 +91,50 @@ public final class Exports {
     }
 
     public void remove(long object) {
+        Export export = exports.remove(object, 0);
+        if (export != null) {
+            homes.objectCollected(object, export.vat);
+        }
+    }
+
+    /** Whether an object's or a resolver's count is kept here. During a move, two kernels have its row. */
+    public boolean isHere(long name) {
+        Export export = find(name);
+        return export != null && (export.vat == Names.NONE || homes.isHere(export.vat));
+    }
+
+    /** Whether an object was made here or has come since, so that it may belong to one of this kernel's vats. */
+    public boolean mayBeHere(long object) {
+        return Names.maker(object) == self || (!homes.isEmpty() && find(object) != null);
+    }
+
+    public boolean isOf(long vat, long object) {
+        Export export = find(object);
+        return export != null && export.vat == vat;
+    }
+
+    /** The vat of the object that a frame is for, or {@link Names#NONE} if neither the frame nor this kernel knows it. */
+    long vatOf(Frame frame) {
+        if (frame instanceof MoveFrame.Detour detour && detour.vat() != Names.NONE) {
+            return detour.vat();
+        }
+        long object = MoveFrame.objectOf(frame);
+        Export export = find(object);
+        return export != null ? export.vat : homes.vatOfDeparted(object);
+    }
+
+    /** Where a frame goes from here: this kernel if its object is here or nowhere, or {@link Gate#NOT_FOR_OBJECT}. */
+    int nextKernel(Frame frame) {
+        long object = MoveFrame.objectOf(frame);
+        if (object == Names.NONE) {
+            return Gate.NOT_FOR_OBJECT;
+        }
+        long vat = Names.maker(object) == self && homes.isEmpty() ? Names.NONE : vatOf(frame);
+        return vat == Names.NONE ? Names.maker(object) : homes.kernelOf(vat);
+    }
+
+    /** Deletes what a move has yet to clear of an object that has been collected elsewhere. */
+    void removeCopy(long object) {
         exports.remove(object, 0);
     }
 

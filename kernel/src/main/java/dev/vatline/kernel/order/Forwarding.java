@@ -166,6 +166,7 @@ public final class Forwarding {
         } else if (via.length > Limits.PATH_PROMISES) {
             replies.reject(call, Errors.pathTooLong());
         } else {
+            handles.steer(place.forwarder);
             Relay.Draft draft = new Relay.Draft(
                     place.forwarder,
                     Handles.Order.FENCED,

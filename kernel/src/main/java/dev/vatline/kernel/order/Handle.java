@@ -2,7 +2,6 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.link.Fence;
@@ -40,7 +39,7 @@ public final class Handle {
     }
 
     static Handle of(Copy.OfObject copy) {
-        return new Handle(copy.name(), Names.maker(copy.name()), copy.fence(), copy.weight());
+        return new Handle(copy.name(), copy.home(), copy.fence(), copy.weight());
     }
 
     static Handle of(Copy.OfPromise copy) {

@@ -3,6 +3,7 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.link.Abandonments;
@@ -39,11 +40,15 @@ public final class Handles {
     private static final int WIDEST_FENCE = 8;
 
     private final int self;
+    private final Store store;
+    private final Homes homes;
     private final Links links;
     private final Abandonments abandonments;
     private final Exports exports;
 
-    public Handles(Store store, Links links, Abandonments abandonments, Exports exports) {
+    public Handles(Store store, Links links, Abandonments abandonments, Homes homes, Exports exports) {
+        this.store = store;
+        this.homes = homes;
         this.abandonments = abandonments;
         this.self = store.kernel();
         this.links = links;
@@ -92,13 +97,16 @@ public final class Handles {
         if (!Names.isHost(name)) {
             exports.hold(name, MINTED_WEIGHT);
         }
-        return new Copy.OfObject(name, Names.isHost(name) ? 1 : MINTED_WEIGHT, fence);
+        return Names.isHost(name)
+                ? new Copy.OfObject(name, Names.maker(name), 1, fence)
+                : new Copy.OfObject(name, self, MINTED_WEIGHT, fence);
     }
 
     /** Forks an object's handle, for someone else to adopt. */
     Copy.OfObject split(Handle handle) {
+        steer(handle);
         handle.prune(links);
-        if (handle.home == self || Names.isHost(handle.name)) {
+        if ((handle.home == self && exports.isHere(handle.name)) || Names.isHost(handle.name)) {
             return mint(handle.name, handle.fence());
         }
         if (handle.refill == Position.NONE && handle.weight < LOW_WEIGHT) {
@@ -109,7 +117,7 @@ public final class Handles {
         }
         long share = (long) Math.sqrt((double) handle.weight);
         handle.weight -= share;
-        return new Copy.OfObject(handle.name, share, handle.fence());
+        return new Copy.OfObject(handle.name, handle.home, share, handle.fence());
     }
 
     /** Forks a promise's handle, for a place that will forward to it. */
@@ -121,11 +129,24 @@ public final class Handles {
     /** Adds a copy of the same object to a handle. */
     void join(Handle handle, Copy.OfObject copy) {
         handle.weight += copy.weight();
-        follow(handle, copy.fence());
+        follow(handle, copy.home() == handle.home ? copy.fence() : reconcile(handle, copy));
         if (handle.weight > EXCESS_WEIGHT) {
             emit(handle, Order.LAZY, new Frame.Count(handle.name, REFILL_WEIGHT - handle.weight));
             handle.weight = REFILL_WEIGHT;
         }
+    }
+
+    /** Turns a handle to where its object was last heard to be. It must have weight. */
+    void steer(Handle handle) {
+        int home = homes.hint(handle.name);
+        if (home != Homes.NOWHERE) {
+            redirect(handle, home);
+        }
+    }
+
+    /** Has the kernel that a vat has left delete one of that vat's tickets. */
+    void forgetAt(int kernel, long ticket) {
+        links.post(kernel, Fence.NONE, false).fill(new MoveFrame.Forget(ticket));
     }
 
     /** Makes a handle's next frame follow more positions. */
@@ -153,6 +174,39 @@ public final class Handles {
 
     static Order orderOf(Frame.Reach reach) {
         return reach == Frame.Reach.MARKER || reach == Frame.Reach.SEVERED ? Order.ASIDE : Order.LAZY;
+    }
+
+    /** Brings a handle and a copy to one home, and returns the copy's fence there. The wrong one would only cost a detour. */
+    private long[] reconcile(Handle handle, Copy.OfObject copy) {
+        int home = homes.hint(handle.name);
+        if (home == Homes.NOWHERE) {
+            home = copy.home() == self || copy.home() != Names.maker(copy.name()) ? copy.home() : handle.home;
+        }
+        Handle arrived = Handle.of(copy);
+        redirect(arrived, home);
+        redirect(handle, home);
+        return arrived.fence();
+    }
+
+    /** Changes an object's handle to another home. If frames may be on the old way, a splice there waits for a close behind them. */
+    private void redirect(Handle handle, int home) {
+        if (handle.home == home) {
+            return;
+        }
+        handle.prune(links);
+        long splice = Position.NONE;
+        if (handle.fence().length > 0 || handle.aside != Position.NONE) {
+            long ticket = store.fresh(Names.Kind.RECORD);
+            emit(handle, Order.ASIDE, new Frame.Close(handle.name, false, ticket, Frame.Reach.MARKER, Via.NONE));
+            splice = links.post(home, Fence.NONE, true)
+                    .fill(new Frame.Splice(handle.name, ticket, Frame.Splice.UNTIL_CLOSED));
+        }
+        if (handle.refill != Position.NONE) {
+            handle.weight += splice == Position.NONE ? REFILL_WEIGHT : 0;
+            handle.refill = splice;
+        }
+        handle.home = home;
+        handle.fenceAt(splice);
     }
 
     /** Weight that the home may not have counted yet is used only as a last resort, and then behind a fence. */

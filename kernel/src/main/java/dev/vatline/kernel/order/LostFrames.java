@@ -48,12 +48,11 @@ public final class LostFrames {
 
     /** Takes a stranded frame. Returns what of it is still to be done, since counts and seams must add up all the same. */
     @Nullable
-    Frame strand(Envelope envelope) {
-        Frame frame = envelope.frame();
+    Frame strand(long position, Frame frame) {
         if (frame instanceof Frame.Renew || frame instanceof Frame.Resolved) {
             return frame;
         }
-        links.strand(envelope.position());
+        links.strand(position);
         return switch (frame) {
             case Frame.Count count -> lacksPlace(count.target()) ? null : count;
             case Frame.Watch watch -> strand(watch);

@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.MoveFrame;
 
 /** What waits in a vat's inbox. */
 public sealed interface Mail {
@@ -15,7 +16,11 @@ public sealed interface Mail {
      *
      * @param isCertain whether it is known to have committed in another kernel. This is not stored.
      */
-    record Told(long promise, long ticket, Answer answer, boolean isCertain) implements Mail {}
+    record Told(long promise, long ticket, Answer answer, boolean isCertain) implements Mail {
+        public static Told of(MoveFrame.Told frame) {
+            return new Told(frame.promise(), frame.ticket(), frame.answer(), false);
+        }
+    }
 
     /** One of the vat's objects had a count of zero. */
     record Unheld(long object) implements Mail {}

@@ -30,6 +30,8 @@ public final class OrderFacts {
             case WATCHERS -> List.of(new Fact.Subscription(key.major(), key.minor()));
             case ENTRIES -> List.of(holding(key.major(), Entry.read(in), valueBytes));
             case EXPORTS -> List.of(new Fact.Exported(key.major(), Export.read(in).vat));
+            case DEPARTED_OBJECTS -> List.of(new Fact.Exported(key.major(), in.name()));
+            case WHEREABOUTS -> List.of(new Fact.Whereabouts(Homes.Whereabouts.read(in).kernel));
             case TICKETS ->
                 Ticket.read(in) instanceof Ticket.Answered(Answer answer)
                         ? List.of(new Fact.Edge(Names.NONE, Frames.names(answer).toArray()))

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Copy;
@@ -65,12 +64,7 @@ public final class Packing {
             return new Answer(known.outcome, List.of(), known.via);
         }
         Bag bag = new Bag(holder, carrier);
-        Answer answer = new Answer(bag.add(known.outcome), bag.close(), known.via);
-        if (answer.sizeBytes() <= Limits.FRAME_BYTES) {
-            return answer;
-        }
-        transit.discard(answer.copies());
-        return Answer.of(Errors.tooLarge().asRan());
+        return transit.withinLimit(new Answer(bag.add(known.outcome), bag.close(), known.via));
     }
 
     /** Forks an unresolved promise, for a place to forward to. Null for any other outcome. */

@@ -7,6 +7,7 @@ import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Lineage;
 import dev.vatline.kernel.frame.Resolution;
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
@@ -17,6 +18,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,11 @@ public final class Places {
     /** Changes a call that waits in a place, if it is still there. */
     public void replaceHeld(long promise, long index, UnaryOperator<Call> change) {
         held.replace(promise, index, frame -> frame instanceof Call call ? change.apply(call) : frame);
+    }
+
+    /** Settles a promise that the kernel decides, to an outcome with no references. */
+    public void settle(long promise, Outcome outcome) {
+        resolve(promise, new Answer(outcome, List.of(), Via.NONE), false);
     }
 
     /** Breaks an unresolved place that is not the result of a call, and returns whether it did. */

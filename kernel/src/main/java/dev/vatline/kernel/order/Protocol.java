@@ -1,6 +1,7 @@
 package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.link.Abandonments;
 import dev.vatline.kernel.link.Gate;
 import dev.vatline.kernel.link.Links;
@@ -8,11 +9,14 @@ import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
+import java.util.function.Consumer;
 
 /** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */
 public final class Protocol {
     final Abandonments abandonments;
     public final Links links;
+    public final Seams seams;
+    public final Homes homes;
     public final Exports exports;
     final Handles handles;
     public final CLists clists;
@@ -28,25 +32,34 @@ public final class Protocol {
     public final Forwarding forwarding;
     public final Sending sending;
     public final LostFrames lostFrames;
+    public final Handover handover;
     public final Router router;
     public final Repairing repairing;
 
     public Protocol(
-            Store store, Settings settings, Agenda agenda, Alarms alarms, Mailboxes mailboxes, FailureList failures) {
-        Seams seams = new Seams(store, agenda);
+            Store store,
+            Settings settings,
+            Agenda agenda,
+            Alarms alarms,
+            Mailboxes mailboxes,
+            Consumer<MoveFrame> moves,
+            FailureList failures) {
+        homes = new Homes(store, mailboxes);
+        exports = new Exports(store, homes, mailboxes);
+        seams = new Seams(store, agenda);
         abandonments = new Abandonments(store);
-        Gate gate = new Gate(store, agenda, seams, abandonments);
+        Gate gate = new Gate(store, exports::nextKernel, agenda, seams, abandonments);
         links = new Links(store, settings, gate, abandonments, agenda, () -> agenda.size() + mailboxes.runnableMail());
-        exports = new Exports(store, mailboxes);
-        handles = new Handles(store, links, abandonments, exports);
+
+        handles = new Handles(store, links, abandonments, homes, exports);
         clists = new CLists(store, handles);
         transit = new Transit(store, handles);
         unseen = new UnseenResults(handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
-        shortening = new Shortening(handles, clists, transit, mailboxes, unseen);
+        shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen);
         Loops loops = new Loops(clists);
         adoption = new Adoption(store, handles, clists, transit, shortening, loops);
-        retirement = new Retirement(store, agenda, links, handles, clists, shortening, loops, unseen);
+        retirement = new Retirement(store, agenda, links, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures);
         replies = new Replies(store, links, handles, clists, transit, packing, places, failures);
         connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
@@ -56,7 +69,17 @@ public final class Protocol {
                 new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay, unseen);
         sending = new Sending(store.kernel(), this, relay);
         lostFrames = new LostFrames(links, transit, places, replies);
-        router = new Router(store.kernel(), links, gate, seams, this, forwarding, mailboxes);
+        handover = new Handover(links, homes, transit, relay);
+        router = new Router(
+                store.kernel(),
+                new Detours(store.kernel(), gate, this, relay),
+                moves,
+                links,
+                gate,
+                seams,
+                this,
+                forwarding,
+                mailboxes);
         repairing = new Repairing(store, this);
     }
 }

@@ -18,6 +18,7 @@ import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,19 @@ public final class Relay {
             Call.@Nullable Tag tag,
             Lineage lineage,
             Function<Carrier, Steps> steps,
-            Context context) {}
+            Context context,
+            UnaryOperator<Frame> wrapping) {
+        Draft(
+                Handle through,
+                Handles.Order order,
+                long[] via,
+                Call.@Nullable Tag tag,
+                Lineage lineage,
+                Function<Carrier, Steps> steps,
+                Context context) {
+            this(through, order, via, tag, lineage, steps, context, UnaryOperator.identity());
+        }
+    }
 
     private final Store store;
 
@@ -63,7 +76,7 @@ public final class Relay {
         Envelope envelope = handles.post(draft.through, draft.order);
         Steps steps = draft.steps.apply(Carrier.of(envelope));
         if (steps.sizeBytes() > Limits.FRAME_BYTES || links.isAbandoned(draft.through.home)) {
-            envelope.fill(new Frame.Count(draft.through.name, 0));
+            envelope.fill(draft.wrapping.apply(new Frame.Count(draft.through.name, 0)));
             transit.discard(steps);
             replies.credit(draft.context.charge());
             return Position.NONE;
@@ -74,7 +87,8 @@ public final class Relay {
         Lineage lineage = reply.place() == Names.NONE
                 ? Lineage.NONE
                 : draft.lineage.call() == Names.NONE ? Lineage.of(reply.place()) : draft.lineage;
-        return envelope.fill(new Call(draft.through.name, draft.via, draft.tag, lineage, steps, reply, draft.context));
+        return envelope.fill(draft.wrapping.apply(
+                new Call(draft.through.name, draft.via, draft.tag, lineage, steps, reply, draft.context)));
     }
 
     /** Why a call could not be sent. */
@@ -89,6 +103,24 @@ public final class Relay {
      */
     long relay(Draft draft, Reply earlier, boolean isTailCall) {
         return relay(draft, earlier, isTailCall, Convoys.ledToward(draft.through));
+    }
+
+    /** Relays a call to another kernel for the same object, and returns the position that it took. */
+    long sendOn(Call call, int kernel, long[] after, Function<Carrier, Steps> steps, UnaryOperator<Frame> wrapping) {
+        Handle way = new Handle(call.target(), kernel, after, 0);
+        relay(
+                new Draft(
+                        way,
+                        Handles.Order.ASIDE,
+                        call.via(),
+                        call.tag(),
+                        call.lineage(),
+                        steps,
+                        call.context(),
+                        wrapping),
+                call.reply(),
+                false);
+        return way.aside;
     }
 
     /** Relays a call that has come to a resolved place. */

@@ -60,7 +60,7 @@ public final class Repairing {
                 }
             }
             case Repair.Credit(long vat, int connection, long bytes) ->
-                protocol.connections.credit(new Charge(vat, connection, bytes), false);
+                protocol.connections.credit(new Charge(self, vat, connection, bytes), false);
             case Repair.Strand(long holder, long name, long position) -> {
                 Entry entry = protocol.clists.edit(holder, name);
                 if (entry != null && entry.isUsable() && Via.contains(entry.handle.followed(), position)) {

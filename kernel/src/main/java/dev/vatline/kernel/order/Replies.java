@@ -68,7 +68,7 @@ public final class Replies {
     /** {@code isBehind} asks the source to wait, since the vat that got the call has too many others. */
     public void credit(@Nullable Charge charge, boolean isBehind) {
         if (charge != null) {
-            links.post(Names.maker(charge.vat()), Fence.NONE, false).fill(new Frame.Credit(charge, isBehind));
+            links.post(charge.kernel(), Fence.NONE, false).fill(new Frame.Credit(charge, isBehind));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
@@ -12,6 +13,7 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the entries that nothing mentions.
@@ -22,6 +24,7 @@ import java.util.Objects;
  */
 public final class Retirement {
     private static final int STEP_ENTRIES = 64;
+    private static final int KEPT_ENTRIES = 512;
 
     /** An entry to look at again when this kernel's frames to one peer have passed up to {@code sequence}. */
     private record Lingerer(long sequence, long holder, long name) {}
@@ -29,11 +32,13 @@ public final class Retirement {
     private final int self;
     private final Agenda agenda;
     private final Links links;
+    private final Homes homes;
     private final Handles handles;
     private final CLists clists;
     private final Shortening shortening;
     private final Loops loops;
     private final UnseenResults unseen;
+    private final Table<Boolean> kept;
     private final Table<Span> spans;
     private final Queues<Lingerer> lingerers;
 
@@ -41,6 +46,7 @@ public final class Retirement {
             Store store,
             Agenda agenda,
             Links links,
+            Homes homes,
             Handles handles,
             CLists clists,
             Shortening shortening,
@@ -49,6 +55,8 @@ public final class Retirement {
         this.self = store.kernel();
         this.agenda = agenda;
         this.links = links;
+        this.homes = homes;
+        kept = store.table(Space.KEPT_ENTRIES, (always, out) -> out.flag(always), Decoder::flag);
         this.handles = handles;
         this.clists = clists;
         this.shortening = shortening;
@@ -84,6 +92,30 @@ public final class Retirement {
         retire(vat, entry, false);
     }
 
+    /** Stores an entry that a vat's source has copied, or removes it if {@code row} is null. */
+    public void putCopy(long vat, long name, byte @Nullable [] row, int source) {
+        Entry entry = row == null ? null : Decoder.whole(row, Entry::read);
+        clists.putCopy(vat, name, entry);
+        if (entry != null) {
+            entry.arriveFrom(source);
+        }
+        if (entry != null && entry.mentions == 0) {
+            kept.put(vat, name, true);
+        } else {
+            kept.remove(vat, name);
+        }
+    }
+
+    /** Looks again at some entries that were kept for a move to settle, and returns whether there may be more. */
+    public boolean reviewKept(long vat) {
+        long[] names = kept.minors(vat, 0, KEPT_ENTRIES);
+        for (long name : names) {
+            kept.remove(vat, name);
+            clists.doubt(vat, name);
+        }
+        return names.length == KEPT_ENTRIES;
+    }
+
     /** Notes that more of this kernel's frames may have passed at a peer. */
     void notePassed(int peer) {
         if (isDue(peer)) {
@@ -99,7 +131,7 @@ public final class Retirement {
             if (span.isEmpty()) {
                 spans.remove(peer, 0);
             }
-            Entry entry = clists.edit(lingerer.holder, lingerer.name);
+            Entry entry = homes.isHere(lingerer.holder) ? clists.edit(lingerer.holder, lingerer.name) : null;
             if (entry != null) {
                 entry.isLingering = false;
                 clists.doubt(lingerer.holder, lingerer.name);
@@ -131,7 +163,7 @@ public final class Retirement {
             }
         } else if (mayLinger && entry.isShared && entry.outcome instanceof Outcome.Reference(long object)) {
             if (waitsFor(handle.home, entry.lastFrame, holder, entry)
-                    || waitsFor(Names.maker(object), entry.lastDirectCall, holder, entry)) {
+                    || waitsFor(entry.lastDirectKernel(object), entry.lastDirectSequence(), holder, entry)) {
                 return;
             }
         }
@@ -140,6 +172,10 @@ public final class Retirement {
 
     /** Every earlier frame must have passed too: an entry that was given two copies has closed two separate paths. */
     private boolean waitsFor(int peer, long sequence, long holder, Entry entry) {
+        if (entry.origin != Homes.NOWHERE && !homes.isSettled(holder)) {
+            kept.put(holder, entry.handle.name, true);
+            return true;
+        }
         if (sequence <= links.passed(peer)) {
             return false;
         }

@@ -4,6 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.link.Abandonments;
 import dev.vatline.kernel.link.Envelope;
 import dev.vatline.kernel.link.Gate;
@@ -12,7 +13,9 @@ import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.turn.Errors;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes frames through the gate, and acts on each one that passes. */
 public final class Router {
@@ -20,6 +23,9 @@ public final class Router {
     private static final int STEP_FRAMES = 2048;
 
     private final int self;
+    private final Detours detours;
+    private final Consumer<MoveFrame> moves;
+    private final Homes homes;
     private final Links links;
     private final Gate gate;
     private final Seams seams;
@@ -38,6 +44,8 @@ public final class Router {
 
     Router(
             int self,
+            Detours detours,
+            Consumer<MoveFrame> moves,
             Links links,
             Gate gate,
             Seams seams,
@@ -45,6 +53,9 @@ public final class Router {
             Forwarding forwarding,
             Mailboxes mailboxes) {
         this.self = self;
+        this.detours = detours;
+        this.moves = moves;
+        this.homes = protocol.homes;
         this.links = links;
         this.gate = gate;
         this.seams = seams;
@@ -91,7 +102,7 @@ public final class Router {
                     gate.postpone(envelope);
                 }
             }
-        } while (endReturned() || retirement.sweepOne());
+        } while (endReturned() || retirement.sweepOne() || detours.forgetOne());
     }
 
     private boolean endReturned() {
@@ -114,7 +125,21 @@ public final class Router {
     }
 
     private void act(Envelope envelope) {
-        switch (envelope.isStranded() ? lostFrames.strand(envelope) : envelope.frame()) {
+        Frame frame = MoveFrame.inside(envelope.frame());
+        Frame left = envelope.isStranded() ? lostFrames.strand(envelope.position(), frame) : frame;
+        int next = exports.nextKernel(envelope.frame());
+        if (next == self || next == Gate.NOT_FOR_OBJECT) {
+            act(envelope, left);
+            detours.confirm(envelope);
+        } else {
+            admit(frame);
+            detours.relay(envelope, Objects.requireNonNull(left), next);
+        }
+    }
+
+    private void act(Envelope envelope, @Nullable Frame frame) {
+        switch (frame) {
+            case MoveFrame move -> actOnMove(move);
             case Call call -> call(call, envelope.isStranded());
             case Frame.Count count -> count(count);
             case Frame.Watch watch -> atPlace(watch.target(), place -> forwarding.watch(watch, place));
@@ -131,11 +156,42 @@ public final class Router {
         }
     }
 
-    private void call(Call call, boolean isStranded) {
-        transit.admit(call.steps());
-        if (call.reply().place() != Names.NONE) {
-            places.add(call.reply().place(), call.reply().isHidden(), call.lineage(), call.target());
+    private void actOnMove(MoveFrame frame) {
+        switch (frame) {
+            case MoveFrame.Reached reached -> detours.reached(reached);
+            case MoveFrame.Told told -> {
+                admit(told);
+                tell(told.vat(), Mail.Told.of(told));
+            }
+            case MoveFrame.Answered(long ticket, Answer answer) -> transit.restore(ticket, answer);
+            case MoveFrame.Observe(long resolver) -> replies.watchIfUnwanted(exports.promiseOf(resolver));
+            case MoveFrame.Forget(long name) -> {
+                homes.forget(name);
+                exports.removeCopy(name);
+                transit.forget(name);
+            }
+            case MoveFrame.Queued queued -> {
+                admit(queued.frame());
+                moves.accept(queued);
+            }
+            default -> moves.accept(frame);
         }
+    }
+
+    /** Gives a message its tickets, and a call its result's place. */
+    private void admit(Frame frame) {
+        if (frame instanceof Call call) {
+            transit.admit(call.steps());
+            if (call.reply().place() != Names.NONE) {
+                places.add(call.reply().place(), call.reply().isHidden(), call.lineage(), call.target());
+            }
+        } else if (frame instanceof MoveFrame.Told told) {
+            transit.admit(told.answer().copies());
+        }
+    }
+
+    private void call(Call call, boolean isStranded) {
+        admit(call);
         if (isStranded) {
             replies.reject(call, Errors.stranded());
             return;
@@ -153,7 +209,7 @@ public final class Router {
             return;
         }
         if (call.tag() != null) {
-            seams.count(call.tag());
+            seams.count(call.target(), call.tag());
         }
         if (mailboxes.isOpen(export.vat)) {
             mailboxes.post(export.vat, new Mail.Delivery(call));
@@ -197,12 +253,20 @@ public final class Router {
         if (entry == null) {
             return;
         }
-        if (mailboxes.isOpen(entry.holder())) {
-            mailboxes.post(entry.holder(), new Mail.Told(entry.promise(), resolved.ticket(), answer, isFromPeer));
-        } else if (Names.isPromise(entry.holder())) {
+        if (Names.isPromise(entry.holder())) {
             adoption.tell(entry.holder(), entry.promise(), resolved.ticket(), answer);
         } else {
-            transit.discard(answer.copies());
+            tell(entry.holder(), new Mail.Told(entry.promise(), resolved.ticket(), answer, isFromPeer));
+        }
+    }
+
+    private void tell(long vat, Mail.Told told) {
+        if (mailboxes.isOpen(vat)) {
+            mailboxes.post(vat, told);
+        } else if (homes.isHere(vat)) {
+            transit.discard(told.answer().copies());
+        } else {
+            detours.relay(vat, told);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Lineage;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
@@ -98,6 +99,7 @@ public final class Sending {
         }
         Entry direct = name == target ? entry : clists.use(vat, name);
         Handle through = direct.handle;
+        handles.steer(through);
         Outcome.Failure cut = packing.cutOf(vat, entry);
         if (cut == null && !actor.isClient() && !Names.isHost(actor.object())) {
             cut = connections.refusal(vat, through.home);
@@ -124,7 +126,7 @@ public final class Sending {
             case Result.Held(long promise) -> post(vat, draft, result, promise, promise);
         };
         if (name != target && position != Position.NONE) {
-            entry.lastDirectCall = Position.sequence(position);
+            entry.noteDirectCall(through, position);
         }
     }
 
@@ -137,7 +139,15 @@ public final class Sending {
     /** The kernel that the next send on a reference would go to. */
     public int homeOf(long vat, long reference) {
         Entry entry = clists.use(vat, reference);
-        return entry.outcome instanceof Outcome.Reference(long object) ? Names.maker(object) : entry.handle.home;
+        Handle next =
+                entry.outcome instanceof Outcome.Reference(long object) ? clists.use(vat, object).handle : entry.handle;
+        handles.steer(next);
+        return next.home;
+    }
+
+    /** Any frame that takes a detour brings word of the object's home. */
+    public void locate(long vat, long object) {
+        handles.emit(clists.use(vat, object).handle, Handles.Order.ASIDE, new Frame.Count(object, 0));
     }
 
     public boolean isBroken(long vat, long reference) {
@@ -161,6 +171,18 @@ public final class Sending {
                 resolver, onward != null ? onward : packing.answer(vat, known, Carrier.of(envelope))));
     }
 
+    /** Has the failure of a step's result listed if nobody holds that promise any more, and returns the promise. */
+    public long watchIfUnwanted(long vat, long resolver) {
+        if (Names.maker(resolver) == self) {
+            long result = exports.promiseOf(resolver);
+            replies.watchIfUnwanted(result);
+            return result;
+        }
+        // The vat has moved, and the resolver has stayed. A step's result is named just before its resolver.
+        handles.emit(clists.use(vat, resolver).handle, Handles.Order.FENCED, new MoveFrame.Observe(resolver));
+        return Names.of(Names.maker(resolver), Names.serial(resolver) - 1, Names.Kind.PROMISE);
+    }
+
     /** Answers the first message of a call, and sends the rest of its chain to what that returned. */
     public void answer(long vat, Call call, Outcome outcome, @Nullable Trace trace) {
         Steps rest = call.steps().rest();
@@ -170,8 +192,10 @@ public final class Sending {
         } else if (rest == null) {
             replies.finish(call.reply(), vat, known);
         } else if (known.outcome() instanceof Outcome.Reference(long name)) {
+            Handle through = clists.use(vat, name).handle;
+            handles.steer(through);
             Relay.Draft draft = new Relay.Draft(
-                    clists.use(vat, name).handle,
+                    through,
                     Handles.Order.ASIDE,
                     known.via(),
                     null,
@@ -199,7 +223,8 @@ public final class Sending {
         return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge);
     }
 
-    private Entry makePlace(long vat, long promise, long cause) {
+    /** Makes a promise that has no resolver, for the kernel to settle. */
+    public Entry makePlace(long vat, long promise, long cause) {
         places.watchers.add(places.add(promise, false, Lineage.NONE, cause).watchers, Watcher.of(self, vat, promise));
         return addResult(vat, new Handle(promise, self, Fence.NONE, 1));
     }

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
@@ -11,13 +10,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves a holder from a promise to its value, so that it takes the direct path without overtaking anything. */
 public final class Shortening {
+    private final Exports exports;
     private final Handles handles;
     private final CLists clists;
     private final Transit transit;
     private final Mailboxes mailboxes;
     private final UnseenResults unseen;
 
-    public Shortening(Handles handles, CLists clists, Transit transit, Mailboxes mailboxes, UnseenResults unseen) {
+    public Shortening(
+            Exports exports,
+            Handles handles,
+            CLists clists,
+            Transit transit,
+            Mailboxes mailboxes,
+            UnseenResults unseen) {
+        this.exports = exports;
         this.handles = handles;
         this.clists = clists;
         this.transit = transit;
@@ -66,7 +73,7 @@ public final class Shortening {
         // waiter.
         boolean leadsHere = !entry.waiters().isEmpty()
                 && outcome instanceof Outcome.Reference(long target)
-                && Names.maker(target) == Names.maker(holder);
+                && exports.mayBeHere(target);
         entry.via = (entry.isShared || leadsHere) && !Via.contains(via, promise)
                 ? Via.join(new long[] {promise}, via)
                 : via;
@@ -88,7 +95,9 @@ public final class Shortening {
      * @return the sequence number of its last frame to the promise's home, or zero
      */
     long leaveOldPath(long holder, Entry entry, @Nullable Outcome outcome, boolean isAnswer) {
-        if (entry.ticket != entry.handle.name) {
+        if (entry.ticket != entry.handle.name && entry.origin != Homes.NOWHERE) {
+            handles.forgetAt(entry.origin, entry.ticket);
+        } else if (entry.ticket != entry.handle.name) {
             transit.forget(entry.ticket);
         }
         if (entry.handle.weight == 0) {
@@ -99,9 +108,11 @@ public final class Shortening {
             boolean canCount = knowsPredecessors(entry, isAnswer);
             reach = canCount ? Frame.Reach.SPLICE : Frame.Reach.MARKER;
             Frame splice = new Frame.Splice(object, entry.ticket, canCount ? entry.calls : Frame.Splice.UNTIL_CLOSED);
-            long position = handles.emit(clists.use(holder, object).handle, Handles.Order.FENCED, splice);
+            Handle value = clists.use(holder, object).handle;
+            handles.steer(value);
+            long position = handles.emit(value, Handles.Order.FENCED, splice);
             // The entry lingers until this passes. If it went, a new copy would not know of the calls on the old path.
-            entry.lastDirectCall = Position.sequence(position);
+            entry.noteDirectCall(value, position);
         }
         boolean isWatchOver = isAnswer && reach == Frame.Reach.WATCH;
         return Position.sequence(

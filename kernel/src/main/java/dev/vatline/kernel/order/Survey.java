@@ -7,6 +7,7 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
@@ -222,6 +223,7 @@ public final class Survey extends Tally {
             case Frame.Resolve(long _, Answer answer) -> arriving(answer.copies());
             case Frame.Resolve(long _, Resolution.Onward onward) -> count(Handle.of(onward));
             case Frame.Credit credit -> charge(credit.charge());
+            case MoveFrame _ -> {}
             case Frame.Splice _, Frame.Unseen _, Frame.Stranded _, Frame.Renew _ -> {}
         }
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Copy;
@@ -13,6 +14,7 @@ import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.turn.Errors;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,17 @@ public final class Transit {
         tickets.put(ticket, 0, new Ticket.Owned(holder, promise));
     }
 
+    @Nullable
+    Ticket take(long ticket) {
+        return tickets.remove(ticket, 0);
+    }
+
+    /** Keeps the answer that a copy had got in another kernel. Its count was given up there. */
+    void restore(long ticket, Answer answer) {
+        admit(answer.copies());
+        tickets.put(ticket, 0, new Ticket.Answered(answer));
+    }
+
     void forget(long ticket) {
         tickets.remove(ticket, 0);
     }
@@ -91,13 +104,23 @@ public final class Transit {
         }
         List<Parcel> moved = new ArrayList<>();
         for (Parcel parcel : steps.toList()) {
-            List<Copy> copies = new ArrayList<>();
-            for (Copy copy : collect(parcel.copies())) {
-                copies.add(copy instanceof Copy.OfPromise promise ? move(promise, carrier) : copy);
-            }
-            moved.add(new Parcel(parcel.value(), copies));
+            moved.add(new Parcel(parcel.value(), move(parcel.copies(), carrier)));
         }
         return Steps.of(moved);
+    }
+
+    /** Moves an answer on to another kernel. */
+    Answer move(Answer answer, Carrier carrier) {
+        return withinLimit(new Answer(answer.outcome(), move(answer.copies(), carrier), answer.via()));
+    }
+
+    /** The answer, or a failure in its place if no frame could hold it. */
+    Answer withinLimit(Answer answer) {
+        if (answer.sizeBytes() <= Limits.FRAME_BYTES) {
+            return answer;
+        }
+        discard(answer.copies());
+        return Answer.of(Errors.tooLarge().asRan());
     }
 
     /** Passes an unresolved promise. The giver subscribes the recipient, so the recipient never has to ask. */
@@ -132,7 +155,16 @@ public final class Transit {
         }
     }
 
-    private Copy move(Copy.OfPromise copy, Carrier carrier) {
+    private List<Copy> move(List<Copy> copies, Carrier carrier) {
+        List<Copy> moved = new ArrayList<>();
+        for (Copy copy : collect(copies)) {
+            moved.add(copy instanceof Copy.OfPromise promise ? move(promise, carrier) : copy);
+        }
+        return moved;
+    }
+
+    /** Moves a copy whose ticket has been taken. */
+    Copy move(Copy.OfPromise copy, Carrier carrier) {
         Handle handle = Handle.of(copy);
         Copy next = pass(handle, copy.past(), carrier);
         handles.close(handle, copy.ticket(), Frame.Reach.WATCH);

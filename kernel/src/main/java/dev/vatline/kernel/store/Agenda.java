@@ -25,7 +25,9 @@ public final class Agenda {
         /** The position of a frame that this kernel sent to itself in a step that had gone on too long. */
         POSTPONED,
         /** An abandoned kernel whose outbox still has frames. */
-        ABANDONED_LINK
+        ABANDONED_LINK,
+        /** A position whose frame has passed at the end of a detour, and that frames were parked for. */
+        RELAY
     }
 
     /** One piece of work. */

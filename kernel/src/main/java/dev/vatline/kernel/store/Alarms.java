@@ -54,13 +54,17 @@ public final class Alarms {
         }
     }
 
-    public void cancel(long deadlineMillis, long id) {
+    /** Returns whether it was set. */
+    public boolean cancel(long deadlineMillis, long id) {
         Key key = new Key(deadlineMillis, id);
         if (key.compareTo(horizon) >= 0) {
-            alarms.remove(deadlineMillis, id);
-        } else if (near.remove(key)) {
+            return alarms.remove(deadlineMillis, id) != null;
+        }
+        boolean wasSet = near.remove(key);
+        if (wasSet) {
             alarms.discard(deadlineMillis, id);
         }
+        return wasSet;
     }
 
     /** As {@link #cancel}, for one that was set and has not been cancelled. If it is not due yet, it need not be fetched. */

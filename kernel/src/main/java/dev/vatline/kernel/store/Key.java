@@ -17,7 +17,7 @@ public record Key(long major, long minor) implements Comparable<Key> {
                 .array();
     }
 
-    static Key of(byte[] bytes) {
+    public static Key of(byte[] bytes) {
         ByteBuffer buffer = ByteBuffer.wrap(bytes);
         return new Key(buffer.getLong(1), buffer.getLong(1 + Long.BYTES));
     }

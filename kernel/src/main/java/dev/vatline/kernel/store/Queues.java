@@ -33,4 +33,8 @@ public final class Queues<V> {
     public V pop(long owner, Span span) {
         return Objects.requireNonNull(items.remove(owner, span.head++));
     }
+    /** Puts an item at an index that its span already covers. */
+    public void put(Key key, V item) {
+        items.put(key.major(), key.minor(), item);
+    }
 }

@@ -3,6 +3,7 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Rows;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -115,7 +116,21 @@ public enum Space {
     /** (0, 0): the id of the last batch of repairs. */
     LAST_REPAIR(51),
     /** (promise, 0): the failure of a call that was undone, until its result's holder has looked or let go. */
-    UNDONE_CALLS(52);
+    UNDONE_CALLS(52),
+    /** (vat, 0): where a vat that has moved is, or was sent from here. */
+    WHEREABOUTS(53),
+    /** (object, 0): the vat of an object that was made here and has left. */
+    DEPARTED_OBJECTS(54),
+    /** (vat, 0): a move from this kernel. */
+    LEAVING_VATS(55),
+    /** (vat, id): a continuation of a leaving vat that keeps a chain with promises in it. */
+    LEAVING_CHAINS(56),
+    /** (vat, 0): a move to this kernel. */
+    ARRIVING_VATS(57),
+    /** (vat, name): an entry that stays until its vat's move has settled. */
+    KEPT_ENTRIES(58);
+
+    private static final List<Space> BY_CODE = List.of(values());
 
     /** One more than the highest code. */
     static final int CODES = values().length;
@@ -124,6 +139,10 @@ public enum Space {
 
     Space(int code) {
         this.code = (byte) code;
+    }
+
+    public static Space of(byte[] key) {
+        return BY_CODE.get(key[0]);
     }
 
     public byte code() {

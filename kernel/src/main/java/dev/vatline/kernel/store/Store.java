@@ -118,7 +118,7 @@ public final class Store {
                 .sum();
     }
 
-    Table<?> tableOf(Space space) {
+    public Table<?> tableOf(Space space) {
         return tables.stream()
                 .filter(table -> table.space() == space)
                 .findFirst()

@@ -211,6 +211,29 @@ public final class Table<V> {
         cache.trim();
     }
 
+    /** The keys that have been written or removed since the last flush. */
+    public List<Key> changedKeys() {
+        return dirty.stream()
+                .filter(Objects::nonNull)
+                .map(slot -> new Key(slot.major, slot.minor))
+                .toList();
+    }
+
+    /** A row with all its arrays, for another kernel's {@link #putEncoded}. */
+    public byte @Nullable [] encoded(Key key) {
+        V value = peek(key.major(), key.minor());
+        return value == null ? null : store.encode(value, writer);
+    }
+
+    /** Adds or replaces a row, or removes it if {@code row} is null. */
+    public void putEncoded(Key key, byte @Nullable [] row) {
+        if (row == null) {
+            remove(key.major(), key.minor());
+        } else {
+            put(key.major(), key.minor(), Decoder.whole(row, reader));
+        }
+    }
+
     private @Nullable Slot<V> find(long major, long minor) {
         if (size == 0) {
             return null;

@@ -65,6 +65,11 @@ public final class Errors {
                 "calls on this reference had to follow something that was lost with an abandoned kernel: renew it, or let it go");
     }
 
+    /** The vat stays where it was, and is unharmed. */
+    public static Outcome.Failure moveFailed(String why) {
+        return unknown("MoveFailed", "the vat was not moved, because " + why);
+    }
+
     public static Outcome.Failure pathTooLong() {
         return unknown("PathTooLong", "the promise resolves through more than " + Limits.PATH_PROMISES + " others");
     }

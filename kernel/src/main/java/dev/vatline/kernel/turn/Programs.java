@@ -1,6 +1,8 @@
 package dev.vatline.kernel.turn;
 
+import dev.vatline.wire.Value;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The code above the kernel. */
 public interface Programs {
@@ -17,6 +19,15 @@ public interface Programs {
         return true;
     }
 
+    /**
+     * The message that asks a host to move a vat for the sake of balance, or null if these programs have none.
+     *
+     * @param vat has no object and no message
+     */
+    default @Nullable Value requestToMove(Delivery vat, int kernel) {
+        return null;
+    }
+
     /** These programs, with their turns run by {@code turns}. */
     default Programs runningWith(Function<Delivery, Turn> turns) {
         return new Programs() {
@@ -28,6 +39,11 @@ public interface Programs {
             @Override
             public boolean isReady(Delivery vat) {
                 return Programs.this.isReady(vat);
+            }
+
+            @Override
+            public @Nullable Value requestToMove(Delivery vat, int kernel) {
+                return Programs.this.requestToMove(vat, kernel);
             }
         };
     }

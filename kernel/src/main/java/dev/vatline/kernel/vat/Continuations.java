@@ -1,6 +1,8 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.order.Entry;
@@ -96,9 +98,7 @@ final class Continuations {
         exports.hold(continuation.object, 1);
         clists.mention(vat, continuation.message.references());
         clists.mention(vat, continuation.promises);
-        if (continuation.deadlineMillis != Act.Await.NEVER) {
-            alarms.set(continuation.deadlineMillis, new Alarms.Alarm(Alarms.Kind.NOTICE, vat, id, 0));
-        }
+        setAlarm(vat, id, continuation);
     }
 
     @Nullable
@@ -111,6 +111,31 @@ final class Continuations {
         return continuations.cached(vat, id);
     }
 
+    /** Stores or removes a saved message of a vat that does not run here, with its alarm and its wait for a cut. */
+    void putCopy(long vat, long id, byte @Nullable [] row) {
+        Continuation copy = row == null ? null : Decoder.whole(row, Continuation::read);
+        Continuation old = copy == null ? continuations.remove(vat, id) : continuations.put(vat, id, copy);
+        if (copy != null && old == null) {
+            setAlarm(vat, id, copy);
+            if (copy.connection != Continuation.NO_CONNECTION) {
+                connections.awaitCut(vat, copy.connection, id);
+            }
+        } else if (copy == null && old != null) {
+            stopWaiting(vat, id, old);
+        }
+    }
+
+    void replaceChain(long vat, long id, Steps chain) {
+        Objects.requireNonNull(continuations.edit(vat, id)).chain = chain;
+    }
+
+    /** Rings again later for a vat that has yet to arrive. Its source's clock may be behind this one. */
+    void ringLater(Alarms.Alarm alarm, long millis) {
+        if (continuations.peek(alarm.vat(), alarm.id()) != null) {
+            alarms.set(store.timeMillis() + millis, alarm);
+        }
+    }
+
     /** Removes a saved message that will never run, and returns whether there was one. */
     boolean drop(long vat, long id) {
         Continuation continuation = take(vat, id);
@@ -118,6 +143,21 @@ final class Continuations {
             transit.discard(continuation.rest());
         }
         return continuation != null;
+    }
+
+    private void setAlarm(long vat, long id, Continuation continuation) {
+        if (continuation.deadlineMillis != Act.Await.NEVER) {
+            alarms.set(continuation.deadlineMillis, new Alarms.Alarm(Alarms.Kind.NOTICE, vat, id, 0));
+        }
+    }
+
+    private void stopWaiting(long vat, long id, Continuation continuation) {
+        if (continuation.deadlineMillis != Act.Await.NEVER) {
+            alarms.withdraw(continuation.deadlineMillis, id);
+        }
+        if (continuation.connection != Continuation.NO_CONNECTION) {
+            connections.cancelAwaitCut(vat, continuation.connection, id);
+        }
     }
 
     /** Removes a saved message, to run it. Its references stay until the end of the step. */
@@ -136,12 +176,7 @@ final class Continuations {
         clists.unmention(vat, continuation.message.references());
         clists.unmention(vat, continuation.promises);
         exports.release(continuation.object, 1);
-        if (continuation.deadlineMillis != Act.Await.NEVER) {
-            alarms.withdraw(continuation.deadlineMillis, id);
-        }
-        if (continuation.connection != Continuation.NO_CONNECTION) {
-            connections.cancelAwaitCut(vat, continuation.connection, id);
-        }
+        stopWaiting(vat, id, continuation);
         return continuation;
     }
 

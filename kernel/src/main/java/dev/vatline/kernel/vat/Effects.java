@@ -16,6 +16,7 @@ import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the acts of one turn or request, once {@link Rules} has passed them. */
@@ -25,6 +26,7 @@ final class Effects {
     private final Heap heap;
     private final Continuations continuations;
     private final ParkedTurns parkedTurns;
+    private final Consumer<Act.MoveVat> moveVat;
     private final Exports exports;
     private final Sending sending;
 
@@ -34,7 +36,9 @@ final class Effects {
             Heap heap,
             Continuations continuations,
             ParkedTurns parkedTurns,
+            Consumer<Act.MoveVat> moveVat,
             Protocol protocol) {
+        this.moveVat = moveVat;
         this.store = store;
         this.vats = vats;
         this.heap = heap;
@@ -59,6 +63,7 @@ final class Effects {
                 case Act.MakePromise(long promise, long resolver) ->
                     sending.makePromise(actor.vat(), promise, resolver);
                 case Act.MakeVat make -> makeVat(actor, make);
+                case Act.MoveVat move -> sending.makePlace(actor.vat(), move.promise(), actor.vat());
                 default -> {}
             }
         }
@@ -140,6 +145,8 @@ final class Effects {
                 }
             }
             case Act.RetryParked(String program) -> parkedTurns.retryAll(program);
+            case Act.MoveVat move -> moveVat.accept(move);
+            case Act.Locate(long object) -> sending.locate(actor.vat(), object);
             case Act.EndVat(long object) -> {
                 Export export = exports.find(object);
                 if (export != null && export.vat() != actor.vat()) {

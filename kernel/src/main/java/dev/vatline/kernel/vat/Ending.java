@@ -46,6 +46,7 @@ final class Ending {
                 && !parking.dismantle(vat)
                 && !removeRows(vat.id)) {
             vats.remove(vat.id);
+            protocol.homes.removeIfOver(vat.id);
             return false;
         }
         return true;

@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.order.Places;
 import dev.vatline.kernel.order.Protocol;
@@ -53,7 +54,9 @@ public final class Failures {
 
     private final Store store;
     private final Vats vats;
+    private final MoveTables moves;
     private final Continuations continuations;
+    private final Protocol protocol;
     private final Replies replies;
     private final Places places;
     private final Table<Row> rows;
@@ -62,10 +65,12 @@ public final class Failures {
     /** The ids of recent failures that have no message. A flood of refused sends then only counts up one row. */
     private final Map<Outcome.Failure, Long> recent = new HashMap<>();
 
-    Failures(Store store, Vats vats, Continuations continuations, Protocol protocol) {
+    Failures(Store store, Vats vats, MoveTables moves, Continuations continuations, Protocol protocol) {
         this.store = store;
         this.vats = vats;
+        this.moves = moves;
         this.continuations = continuations;
+        this.protocol = protocol;
         replies = protocol.replies;
         places = protocol.places;
         rows = store.table(Space.FAILURES, Row::write, Row::read);
@@ -75,7 +80,9 @@ public final class Failures {
     /** All of them, oldest first. */
     public List<Unobserved> list() {
         return rows.allKeys().stream()
-                .map(key -> Objects.requireNonNull(rows.peek(0, key.minor())).failure)
+                .map(key -> Objects.requireNonNull(rows.peek(0, key.minor())))
+                .filter(this::isListed)
+                .map(Row::failure)
                 .toList();
     }
 
@@ -91,11 +98,18 @@ public final class Failures {
     }
 
     public boolean dismiss(long id) {
-        Row row = rows.remove(0, id);
-        if (row != null) {
-            continuations.drop(row.vat, id);
+        Row row = rows.peek(0, id);
+        if (row == null || !isListed(row)) {
+            return false;
         }
-        return row != null;
+        rows.remove(0, id);
+        continuations.drop(row.vat, id);
+        return true;
+    }
+
+    /** While its vat moves, two kernels have its row. */
+    boolean isListed(Row row) {
+        return !moves.isCopy(row.vat);
     }
 
     boolean has(long id) {
@@ -162,7 +176,7 @@ public final class Failures {
     boolean recordUndone(long promise) {
         Row row = undone.remove(promise, 0);
         if (row != null) {
-            add(row);
+            settleUndone(row, true);
         }
         return row != null;
     }
@@ -170,14 +184,30 @@ public final class Failures {
     void dropUndone(long promise) {
         Row row = undone.remove(promise, 0);
         if (row != null) {
-            continuations.drop(row.vat, row.failure.id());
+            settleUndone(row, false);
         }
+    }
+
+    void settleUndone(MoveFrame.Undone undoneCall) {
+        settleUndone(Decoder.whole(undoneCall.row(), Row::read), undoneCall.isListed());
     }
 
     /** A failure with its texts cut to a size that is cheap to store and to list. */
     static Outcome.Failure brief(Outcome.Failure failure) {
         return new Outcome.Failure(
                 failure.certainty(), brief(failure.type()), brief(failure.message()), brief(failure.origin()));
+    }
+
+    /** The row stays with the result's place, and the call goes wherever its vat does. */
+    private void settleUndone(Row row, boolean isListed) {
+        if (!protocol.homes.isHere(row.vat)) {
+            protocol.handover.sendAfter(
+                    row.vat, new MoveFrame.Undone(row.vat, store.encode(row, Row::write), isListed));
+        } else if (isListed) {
+            add(row);
+        } else {
+            continuations.drop(row.vat, row.failure.id());
+        }
     }
 
     /** A resolver must be dropped now, since the holder may be waiting for its promise instead of for the result. */

@@ -15,7 +15,9 @@ import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +32,15 @@ final class Heap {
     private final Exports exports;
     private final Table<Value> states;
     private final RecentRows recent;
+    private final MoveTables moves;
 
-    Heap(Store store, Settings settings, CLists clists, Exports exports) {
+    /** The keys of the rows that vats have changed since the last seal, while they are being copied. */
+    private final Map<Long, List<byte[]>> changedRows = new HashMap<>();
+
+    Heap(Store store, Settings settings, MoveTables moves, CLists clists, Exports exports) {
         recent = new RecentRows(settings.rowsInMemory());
         this.store = store;
+        this.moves = moves;
         this.clists = clists;
         this.exports = exports;
         states = store.table(Space.STATES, Value::write, Value::read);
@@ -94,6 +101,9 @@ final class Heap {
         Value old = isFetched ? row(whole) : null;
         boolean isAbsent = isFetched && old == null;
         clists.replace(vat, owner, old, row);
+        if (moves.isBeingCopied(vat)) {
+            changedRows.computeIfAbsent(vat, _ -> new ArrayList<>()).add(whole);
+        }
         if (isFetched) {
             store.savedSizes.objectRowChanged(vat, whole, old, row);
         } else {
@@ -120,6 +130,36 @@ final class Heap {
             Export export = exports.find(owner);
             return export == null ? owner : export.vat();
         });
+    }
+
+    /** Stores or deletes a row of a vat that does not run here. What it mentions has been counted where it does. */
+    void putCopy(long vat, byte[] whole, byte @Nullable [] bytes) {
+        store.savedSizes.objectRowChanged(
+                vat, whole, row(whole), bytes == null ? null : Decoder.whole(bytes, Value::read));
+        recent.put(whole, null);
+        if (bytes == null) {
+            store.rowsToChange().delete(whole);
+        } else {
+            store.rowsToChange().put(whole, bytes);
+        }
+    }
+
+    /** Each key once. */
+    List<byte[]> takeChangedRows(long vat) {
+        List<byte[]> keys = changedRows.remove(vat);
+        return keys == null
+                ? List.of()
+                : keys.stream()
+                        .map(ByteBuffer::wrap)
+                        .distinct()
+                        .map(ByteBuffer::array)
+                        .toList();
+    }
+
+    /** Up to {@code limit} whole keys of an owner's rows, after one such key or from the first if that is empty. */
+    List<byte[]> rowKeys(long owner, byte[] lastKey, int limit) {
+        byte[] from = lastKey.length == 0 ? key(owner, NO_KEY) : Arrays.copyOf(lastKey, lastKey.length + 1);
+        return store.rows().keys(from, key(owner + 1, NO_KEY), limit);
     }
 
     /** Deletes some of an owner's rows, and returns whether there may be more. */

@@ -36,8 +36,8 @@ public final class Lookahead {
     }
 
     public void beforeSlice(long id) {
-        Vat vat = vats.edit(id);
-        if (vat.inbox.length() < LEAST_MAIL) {
+        Vat vat = vats.has(id) ? vats.edit(id) : null;
+        if (vat == null || vat.inbox.length() < LEAST_MAIL) {
             return;
         }
         boolean startsWithAnswer = vats.inboxes.cached(id, vat.inbox.head()) instanceof Mail.Told;

@@ -148,6 +148,13 @@ final class Pacing {
         return null;
     }
 
+    /** Turns a paced object's alarm into its notice, which can go along with its vat. */
+    void ringNow(long vat, long object) {
+        if (alarms.cancel(Objects.requireNonNull(paces.peek(vat, object)).alarmMillis, object)) {
+            vats.notice(vat, object);
+        }
+    }
+
     /** Removes one thing that waits in an ended vat, and returns false if there was none. */
     boolean dismantle(long vat) {
         long[] objects = paces.minors(vat, 0, 1);

@@ -98,7 +98,9 @@ public final class ParkedTurns {
         long[] ids = rows.minors(0, mail.fromId(), STEP_TURNS);
         for (long id : ids) {
             Row row = rows.peek(0, id);
-            if (row != null && vats.edit(row.vat).program.equals(mail.program())) {
+            if (row != null
+                    && vats.isOpen(row.vat)
+                    && vats.edit(row.vat).program.equals(mail.program())) {
                 retry(id);
             }
         }

@@ -120,6 +120,10 @@ public final class Parking {
                 id, row.timeMillis, vats.nameOf(row.vat), row.object, row.isCall, row.failure, row.attempts, waiting);
     }
 
+    Stall stallOf(long vat, long object) {
+        return Objects.requireNonNull(stalls.peek(vat, object));
+    }
+
     /** The promises that a stalled call came through, if it is still there. */
     long[] via(long object, long index) {
         Call call = stalledCalls.peek(object, index);

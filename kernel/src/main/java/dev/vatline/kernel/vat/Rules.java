@@ -23,6 +23,11 @@ final class Rules {
         /** Whether a name that was not made just now may be used. */
         boolean holds(long name);
 
+        /** Whether an object is in this kernel, and its vat is not leaving. Only a host asks. */
+        default boolean isStayingHere(long object) {
+            return false;
+        }
+
         /** Why a client cannot make this act, or null. */
         @Nullable
         String objection(Act.OfClient act);
@@ -113,6 +118,10 @@ final class Rules {
                 use(await.reference());
             }
             case Act.Renew(long reference) -> use(reference);
+            case Act.Locate(long object) -> {
+                require(Names.kind(object) == Names.Kind.OBJECT, "is not an object", object);
+                use(object);
+            }
             case Act.Cancel _ -> {}
             case Act.MakeVat make -> {
                 require(Names.isHost(actor.object()), "cannot make vats", actor.object());
@@ -124,8 +133,15 @@ final class Rules {
                 require(Names.isHost(actor.object()), "cannot retry parked turns", actor.object());
             case Act.EndVat(long object) -> {
                 require(Names.isHost(actor.object()) && !Names.isHost(object), "cannot end that vat", actor.object());
-                require(Names.maker(object) == Names.maker(actor.vat()), "is in another kernel", object);
+                require(rights.isStayingHere(object), "is in another kernel, or is moving", object);
                 use(object);
+            }
+            case Act.MoveVat(long object, int kernel, long promise) -> {
+                require(Names.isHost(actor.object()) && !Names.isHost(object), "cannot move that vat", actor.object());
+                require(rights.isStayingHere(object), "is in another kernel, or is moving", object);
+                require(kernel >= 0 && kernel < Names.MAX_KERNELS, "cannot go to that kernel", object);
+                use(object);
+                make(promise, Names.Kind.PROMISE);
             }
         }
     }

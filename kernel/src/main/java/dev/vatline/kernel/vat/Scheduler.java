@@ -7,7 +7,6 @@ import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Slice;
-import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
@@ -18,7 +17,6 @@ public final class Scheduler {
     /** How often a vat looks whether its program has been loaded. */
     private static final long LOADING_MILLIS = 25;
 
-    private final Store store;
     private final Vats vats;
     private final Heap heap;
     private final Continuations continuations;
@@ -26,11 +24,11 @@ public final class Scheduler {
     private final Turns turns;
     private final Parking parking;
     private final Sessions sessions;
+    private final MoveTables moves;
     private final Ending ending;
     private final Protocol protocol;
 
     Scheduler(
-            Store store,
             Vats vats,
             Heap heap,
             Continuations continuations,
@@ -38,8 +36,10 @@ public final class Scheduler {
             Turns turns,
             Parking parking,
             Sessions sessions,
+            MoveTables moves,
             Protocol protocol) {
-        this.store = store;
+        this.moves = moves;
+
         this.vats = vats;
         this.heap = heap;
         this.continuations = continuations;
@@ -53,6 +53,9 @@ public final class Scheduler {
 
     /** Does up to {@code budget} steps of an agenda's task, and returns how many. */
     public int run(long id, int budget, Slice slice) {
+        if (!vats.has(id) || moves.isStopped(id)) {
+            return 1;
+        }
         Vat vat = vats.edit(id);
         if (!vat.isEnding && !turns.isReady(vat)) {
             vats.noteBacklog(vat, false);
@@ -79,14 +82,22 @@ public final class Scheduler {
 
     public void ring(Alarms.Alarm alarm, Slice slice) {
         switch (alarm.kind()) {
-            case NOTICE -> vats.notice(alarm.vat(), alarm.id());
+            case NOTICE -> {
+                if (moves.isAwaited(alarm.vat())) {
+                    continuations.ringLater(alarm, LOADING_MILLIS);
+                } else {
+                    vats.notice(alarm.vat(), alarm.id());
+                }
+            }
             case SESSION -> sessions.expire(alarm.vat());
             case PARTING -> sessions.partings.forget(alarm.detail());
             case PLACE -> protocol.forwarding.drain(alarm.id(), slice);
             case VAT -> {
-                Vat vat = vats.edit(alarm.vat());
-                vat.isScheduled = false;
-                vats.wake(vat);
+                if (vats.has(alarm.vat())) {
+                    Vat vat = vats.edit(alarm.vat());
+                    vat.isScheduled = false;
+                    vats.wake(vat);
+                }
             }
             case CONNECTION -> protocol.connections.ring(alarm);
         }
@@ -146,8 +157,7 @@ public final class Scheduler {
             resume(vat, ready, false);
         } else {
             // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
-            boolean leadsHere =
-                    outcome instanceof Outcome.Reference(long object) && Names.maker(object) == store.kernel();
+            boolean leadsHere = outcome instanceof Outcome.Reference(long object) && protocol.exports.mayBeHere(object);
             resume(vat, ready, !leadsHere);
         }
     }

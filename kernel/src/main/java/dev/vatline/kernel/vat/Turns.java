@@ -8,6 +8,7 @@ import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Delivery;
@@ -33,6 +34,7 @@ final class Turns {
     private final Effects effects;
     private final Failures failures;
     private final Pacing pacing;
+    private final MoveTables moves;
     private final Continuations continuations;
     private final Protocol protocol;
     private final VatMeters meters;
@@ -50,6 +52,7 @@ final class Turns {
             Effects effects,
             Failures failures,
             Pacing pacing,
+            MoveTables moves,
             Protocol protocol,
             VatMeters meters) {
         this.store = store;
@@ -59,6 +62,7 @@ final class Turns {
         this.effects = effects;
         this.failures = failures;
         this.pacing = pacing;
+        this.moves = moves;
         this.continuations = continuations;
         this.protocol = protocol;
         this.meters = meters;
@@ -66,9 +70,12 @@ final class Turns {
 
     /** Whether the vat's code is in memory, so that its turns would not hold up the others. */
     boolean isReady(Vat vat) {
-        return vat.program.isEmpty()
-                || programs.isReady(
-                        new View(vat, Actor.ofTurn(vat.id, Names.NONE, null, null), Value.EMPTY, false, null));
+        return vat.program.isEmpty() || programs.isReady(outsideTurn(vat));
+    }
+
+    @Nullable
+    Value requestToMove(Vat vat, int kernel) {
+        return programs.requestToMove(outsideTurn(vat), kernel);
     }
 
     /** Settles the promises that a call has come through, and returns whether their waiters must now go first. */
@@ -83,6 +90,10 @@ final class Turns {
         protocol.adoption.adopt(vat.id, call.steps().first().copies());
         // The call may have come through a promise that it carries itself.
         protocol.shortening.settleVia(vat.id, call);
+    }
+
+    private View outsideTurn(Vat vat) {
+        return new View(vat, Actor.ofTurn(vat.id, Names.NONE, null, null), Value.EMPTY, false, null);
     }
 
     /** Delivers the first message of an admitted call. If that must be parked, returns its turn, and nothing has changed. */
@@ -152,8 +163,7 @@ final class Turns {
             return;
         }
         if (turn.resolver() != Names.NONE) {
-            long result = protocol.exports.promiseOf(turn.resolver());
-            protocol.replies.watchIfUnwanted(result);
+            long result = protocol.sending.watchIfUnwanted(vat.id, turn.resolver());
             Entry entry = protocol.clists.edit(vat.id, result);
             if (entry != null) {
                 protocol.unseen.markResult(entry);
@@ -241,7 +251,7 @@ final class Turns {
 
         @Override
         public long timeMillis() {
-            return store.timeMillis();
+            return protocol.homes.timeOf(vat.id, store.timeMillis());
         }
 
         @Override
@@ -299,6 +309,12 @@ final class Turns {
         public boolean holds(long name) {
             Entry entry = name == object() ? null : protocol.clists.peek(vat.id, name);
             return name == object() || (entry != null && entry.isUsable()) || listedRoots.contains(name);
+        }
+
+        @Override
+        public boolean isStayingHere(long object) {
+            Export export = protocol.exports.find(object);
+            return export != null && protocol.exports.isHere(object) && !moves.leaving.has(export.vat());
         }
 
         @Override

@@ -81,6 +81,8 @@ final class Uses {
                     Act.Cancel _,
                     Act.MakeVat _,
                     Act.EndVat _,
+                    Act.Locate _,
+                    Act.MoveVat _,
                     Act.RetryParked _,
                     Act.Release _,
                     Act.Publish _ -> {}

@@ -51,6 +51,7 @@ record VatFacts(
                         meters.of(vat.id, "")));
             }
             case SAVED_SIZES -> List.of(SavedSizes.describe(key.major(), in, store.savedSizes.isComplete()));
+            case LEAVING_VATS -> List.of(new Fact.Leaving(MoveOut.read(in).describe(store.kernel())));
             case SESSIONS -> List.of(attendance(Session.read(in)));
             case STATES -> List.of(new Fact.Saved(key.minor(), new byte[0], Excerpt.of(Value.read(in), valueBytes)));
             case OBJECT_ROWS ->
@@ -84,7 +85,9 @@ record VatFacts(
                 };
             case FAILURES -> {
                 Failures.Row row = Failures.Row.read(in);
-                yield List.of(new Fact.Failed(row.failure(), failures.canRetry(row)));
+                yield failures.isListed(row)
+                        ? List.of(new Fact.Failed(row.failure(), failures.canRetry(row)))
+                        : List.of();
             }
             case PARKED_TURNS -> List.of(new Fact.Parked(parking.describe(key.minor(), ParkedTurns.Row.read(in))));
             case STALLS -> {

@@ -71,6 +71,11 @@ final class Vats implements Mailboxes {
                 .toList();
     }
 
+    /** A task or an alarm may outlast its vat's stay here. */
+    boolean has(long id) {
+        return vats.peek(id, 0) != null;
+    }
+
     void remove(long id) {
         vats.remove(id, 0);
     }

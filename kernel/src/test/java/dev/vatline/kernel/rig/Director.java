@@ -7,12 +7,18 @@ import dev.vatline.oracle.program.Actor;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Makes the vats and clients of a random run, introduces them, replaces or ends some, and clears up after them. */
 final class Director {
+    private static final int MOVES_PER_VAT = 30;
+    private static final long LONG_FREEZE_MILLIS = 70_000;
+
     private final Rig rig;
     private final Journal journal;
     private final Plan plan;
@@ -23,6 +29,12 @@ final class Director {
 
     /** The kernel of each vat, and of each client's session. */
     final Map<String, Integer> homes = new LinkedHashMap<>();
+
+    private final Map<String, Integer> movedTo = new HashMap<>();
+    private final Map<String, Move> moves = new HashMap<>();
+    private final Set<String> ended = new HashSet<>();
+
+    private record Move(Ref result, int kernel) {}
 
     Director(Rig rig, Journal journal, Plan plan) {
         this.rig = rig;
@@ -67,14 +79,29 @@ final class Director {
                 rig.lull(); // or the director's own session would be cut
             }
         }
+        if (rig.has(Weather.MOVES)) {
+            planMoves();
+        }
     }
 
     /** Ends a vat that handles no money. */
     void endVat() {
         int index = rig.dice.nextInt(plan.vats());
-        if (!isSturdy(index)) {
-            ask(self, "v" + index, Registry.end("v" + index));
+        if (!isSturdy(index) && !isMoving("v" + index)) {
+            end("v" + index);
             journal.add(self.vat, self.timeMillis(), List.of(new Event.Ended("v" + index)));
+        }
+    }
+
+    /** Moves a vat to any other kernel, without waiting for its last move to settle. */
+    private void moveVat(int index) {
+        String name = "v" + index;
+        if (plan.kernels() > 1 && !ended.contains(name) && !isMoving(name)) {
+            int from = kernelOf(name);
+            int to = (from + rig.dice.nextInt(1, plan.kernels())) % plan.kernels();
+            moves.put(
+                    name,
+                    new Move(ask(self, rig.machines.get(from), Registry.move(Wording.name(roots.get(name)), to)), to));
         }
     }
 
@@ -114,7 +141,7 @@ final class Director {
     /** Ends every vat and every session. */
     void clearUp() {
         for (String name : roots.keySet()) {
-            await(self, ask(self, name, name.startsWith("v") ? Registry.end(name) : Registry.forget(name)));
+            await(self, name.startsWith("v") ? end(name) : ask(self, name, Registry.forget(name)));
         }
         clients.add(self);
         for (ClientProcess client : clients) {
@@ -132,6 +159,7 @@ final class Director {
 
     /** Notes the answers to the idempotent calls, and lets go of those and of the answers to its own questions. */
     void forgetAnswers() {
+        roots.keySet().forEach(name -> rig.clock.runUntil(name + " had moved", () -> !isMoving(name)));
         idempotentResults.forEach((result, client) -> {
             if (clients.contains(client)) {
                 journal.add(result.name(), 0, List.of(new Event.Told(result, await(client, result))));
@@ -167,9 +195,59 @@ final class Director {
         self.endTurn();
     }
 
+    /** Now and then a link stays frozen for longer than a move waits. */
+    private void planMoves() {
+        long spanMillis = plan.temperament().spanMillis() + 3000;
+        for (int move = 0; move < MOVES_PER_VAT * plan.vats(); move++) {
+            rig.clock.after(rig.dice.nextLong(1 + rig.dice.nextLong(spanMillis)), () -> {
+                if (self.isReady() && rig.strikes(Weather.MOVES, 100)) {
+                    moveVat(rig.dice.nextInt(plan.vats()));
+                }
+            });
+        }
+        if (rig.strikes(Weather.FREEZES, 20)) {
+            int from = rig.dice.nextInt(plan.kernels());
+            rig.clock.after(
+                    rig.dice.nextLong(spanMillis),
+                    () -> rig.network.freeze(from, rig.dice.nextInt(plan.kernels()), LONG_FREEZE_MILLIS));
+        }
+    }
+
+    private Ref end(String name) {
+        ended.add(name);
+        if (!movedTo.containsKey(name)) {
+            return ask(self, name, Registry.end(name));
+        }
+        var _ = ask(self, name, Registry.forget(name));
+        return ask(self, rig.machines.get(kernelOf(name)), Registry.demolish(Wording.name(roots.get(name))));
+    }
+
+    private int kernelOf(String name) {
+        return movedTo.getOrDefault(name, homes.get(name));
+    }
+
+    /** Notes the outcome of a vat's last move, if there is one by now. Only silence may make it fail. */
+    private boolean isMoving(String name) {
+        Move move = moves.get(name);
+        Result result = move == null ? null : self.outcome(move.result);
+        if (result instanceof Result.Failure && !result.toString().contains("answer")) {
+            throw new AssertionError("a move failed with " + result);
+        } else if (result instanceof Result.Data) {
+            movedTo.put(name, move.kernel);
+        }
+        if (result != null) {
+            moves.remove(name);
+        }
+        return moves.containsKey(name);
+    }
+
     private Ref ask(ClientProcess client, String about, Value question) {
+        return ask(client, homeOf(about), question);
+    }
+
+    private Ref ask(ClientProcess client, Machine machine, Value question) {
         rig.clock.runUntil(client.vat + " was ready", client::isReady);
-        Ref answer = client.ask(homeOf(about), question);
+        Ref answer = client.ask(machine, question);
         client.pinned.add(answer);
         client.endTurn();
         return answer;

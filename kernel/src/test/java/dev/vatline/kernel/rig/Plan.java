@@ -12,7 +12,7 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     public static Plan of(long seed) {
         SplittableRandom dice = new SplittableRandom(~seed);
         int kernels = dice.nextInt(12) == 0 ? 1 : dice.nextInt(2, 7);
-        Set<Weather> weather = EnumSet.complementOf(EnumSet.of(Weather.BUGS));
+        Set<Weather> weather = EnumSet.complementOf(EnumSet.of(Weather.BUGS, Weather.MOVES));
         weather.removeIf(
                 kind -> dice.nextInt(100) >= (kind == Weather.UNEVEN_LINKS ? 85 : kind == Weather.CUTS ? 15 : 40));
         int clients = weather.contains(Weather.CUTS) ? 0 : dice.nextInt(3);
@@ -25,7 +25,16 @@ public record Plan(long seed, int kernels, int vats, int clients, Set<Weather> w
     }
 
     public Plan withBugs() {
-        Set<Weather> worse = EnumSet.of(Weather.BUGS);
+        return also(Weather.BUGS);
+    }
+
+    /** One in three has parked turns too. */
+    public Plan withMoves() {
+        return (seed % 3 == 0 ? withBugs() : this).also(Weather.MOVES);
+    }
+
+    private Plan also(Weather kind) {
+        Set<Weather> worse = EnumSet.of(kind);
         worse.addAll(weather);
         return in(worse);
     }

@@ -35,6 +35,16 @@ public final class Registry {
         return Wording.value("end " + name);
     }
 
+    /** For the host of the kernel that the vat is in. */
+    public static Value move(long root, int kernel) {
+        return Wording.value("move " + kernel, root);
+    }
+
+    /** For the host of the kernel that a vat has moved to. */
+    public static Value demolish(long root) {
+        return Wording.value("demolish it", root);
+    }
+
     public static Turn run(Delivery delivery) {
         String[] words = Wording.text(delivery.message()).split(" ", 3);
         long host = delivery.object();
@@ -52,6 +62,13 @@ public final class Registry {
             }
             case "keep" -> new Turn(List.of(new Act.Put(host, key, delivery.message())), Outcome.Data.NOTHING);
             case "find" -> new Turn(List.of(), new Outcome.Reference(row.references()[0]));
+            case "move" -> {
+                long moved = delivery.fresh(Names.Kind.PROMISE);
+                Act move = new Act.MoveVat(delivery.message().references()[0], Integer.parseInt(words[1]), moved);
+                yield new Turn(List.of(move), new Outcome.Reference(moved));
+            }
+            case "demolish" ->
+                new Turn(List.of(new Act.EndVat(delivery.message().references()[0])), Outcome.Data.NOTHING);
             case "forget" -> new Turn(List.of(forget), Outcome.Data.NOTHING);
             case "end" ->
                 new Turn(

@@ -74,7 +74,10 @@ public final class Rig {
         boolean wasStill;
         do {
             commits = commits();
-            wasStill = machines.stream().allMatch(Machine::isUp) && total(Census::unacknowledgedFrames) == 0;
+            wasStill = machines.stream().allMatch(Machine::isUp)
+                    && total(Census::unacknowledgedFrames) == 0
+                    && machines.stream()
+                            .allMatch(machine -> machine.kernel().moves().isEmpty());
             clock.runFor(700);
         } while (!wasStill || commits != commits() || total(Census::unacknowledgedFrames) > 0);
         clock.stopWall(false);

@@ -13,7 +13,8 @@ import java.util.stream.LongStream;
 /**
  * Runs more seeds than the tests do, and prints the smallest example of each way in which they fail.
  *
- * <p>{@code Survey FIRST COUNT [fine] [story]}: with {@code fine} in fine weather, with {@code story} the whole history.
+ * <p>{@code Survey FIRST COUNT [fine] [moves] [story]}: with {@code fine} in fine weather, with {@code moves} while vats move,
+ * with {@code story} the whole history.
  */
 public final class Survey {
     private static final Timer WATCHDOG = new Timer(true);
@@ -27,6 +28,7 @@ public final class Survey {
         Map<String, List<Plan>> failures = LongStream.range(first, first + count)
                 .parallel()
                 .mapToObj(seed -> options.contains("fine") ? Plan.of(seed).inFineWeather() : Plan.of(seed))
+                .map(plan -> options.contains("moves") ? plan.withMoves() : plan)
                 .map(plan -> Map.entry(watched(plan).symptom(), plan))
                 .filter(entry -> !entry.getKey().isEmpty())
                 .collect(Collectors.groupingBy(

@@ -21,5 +21,7 @@ public enum Weather {
     /** A hard cap of a few messages. It would end clients, so such a run has none. */
     CUTS,
     /** Turns are parked at random, and an operator retries them. Only a run that asks for this has it. */
-    BUGS
+    BUGS,
+    /** Vats move among the kernels all the time. Only a run that asks for this has it. */
+    MOVES
 }

@@ -1,0 +1,118 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Answer;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Gate;
+import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.turn.Errors;
+import java.util.function.UnaryOperator;
+
+/**
+ * Sends on the frames for vats that are not here.
+ *
+ * <p>A frame for an object has not passed until it has passed at the object's home, wherever that is. So everything that
+ * waits for a position, or forgets one, is as safe as if nothing moved.
+ *
+ * <p>Carol has moved from A to B. Ann's m1 and m2 come to A, and m2 follows m1. A relays m1, and at once relays m2 to follow
+ * the relayed m1. Ann hears that they have passed only once B has told A, and she then learns that Carol is at B.
+ */
+final class Detours {
+    private final int self;
+    private final Links links;
+    private final Gate gate;
+    private final Homes homes;
+    private final Exports exports;
+    private final Transit transit;
+    private final Retirement retirement;
+    private final Replies replies;
+    private final Relay relay;
+
+    Detours(int self, Gate gate, Protocol protocol, Relay relay) {
+        this.self = self;
+        this.links = protocol.links;
+        this.gate = gate;
+        this.homes = protocol.homes;
+        this.exports = protocol.exports;
+        this.transit = protocol.transit;
+        this.retirement = protocol.retirement;
+        this.replies = protocol.replies;
+        this.relay = relay;
+    }
+
+    /** Relays a frame that the gate has let go. A call must have been given its tickets and its result's place. */
+    void relay(Envelope envelope, Frame arrived, int next) {
+        long position = envelope.position();
+        long earlier = envelope.frame() instanceof MoveFrame.Detour detour ? detour.position() : Position.NONE;
+        long vat = exports.vatOf(envelope.frame());
+        long[] after = Fence.union(gate.relayedFence(envelope), homes.fenceOf(vat));
+        UnaryOperator<Frame> detour = inner -> new MoveFrame.Detour(vat, position, inner);
+
+        // A call may carry its own target, with its own position in that copy's fence.
+        gate.holdRelayed(position, new MoveFrame.Relayed(next, Position.NONE, earlier));
+        Frame frame = arrived;
+        if (envelope.isStranded() && frame instanceof Call call) {
+            // What follows it must still follow what it did.
+            replies.reject(call, Errors.stranded());
+            frame = new Frame.Count(call.target(), 0);
+        }
+        long onward = frame instanceof Call call
+                ? relay.sendOn(call, next, after, carrier -> transit.move(call.steps(), carrier), detour)
+                : links.post(next, after, true).fill(detour.apply(frame));
+        gate.holdRelayed(position, new MoveFrame.Relayed(next, onward, earlier));
+    }
+
+    /** Follows a frame's passing here. If another kernel relayed it, that one is told. */
+    void confirm(Envelope envelope) {
+        if (envelope.frame() instanceof MoveFrame.Detour detour) {
+            boolean isStranded = envelope.isStranded() && !(detour.frame() instanceof Frame.Renew);
+            tell(
+                    envelope.position(),
+                    new MoveFrame.Reached(detour.position(), MoveFrame.objectOf(detour), self, isStranded));
+        }
+    }
+
+    void reached(MoveFrame.Reached reached) {
+        homes.learn(reached.object(), reached.home());
+        if (reached.position() == Position.NONE) {
+            return;
+        }
+        long earlier = gate.endRelay(reached.position()).earlier();
+        if (reached.isStranded()) {
+            links.strand(reached.position());
+        }
+        tell(
+                reached.position(),
+                new MoveFrame.Reached(earlier, reached.object(), reached.home(), reached.isStranded()));
+        int sender = Position.sender(reached.position());
+        links.reportPassed(sender);
+        if (sender == self) {
+            retirement.notePassed(self);
+        }
+    }
+
+    /** Sends on an answer whose copies have been admitted here. Answers keep no order. */
+    void relay(long vat, Mail.Told told) {
+        Envelope envelope = links.post(homes.kernelOf(vat), homes.fenceOf(vat), true);
+        Answer answer = transit.move(told.answer(), Carrier.of(envelope));
+        envelope.fill(new MoveFrame.Told(vat, told.promise(), told.ticket(), answer));
+    }
+
+    /** Tells one maker of a name that is gone, and returns false if there was none. */
+    boolean forgetOne() {
+        Long name = homes.takeGone();
+        if (name != null) {
+            links.post(Names.maker(name), Fence.NONE, false).fill(new MoveFrame.Forget(name));
+        }
+        return name != null;
+    }
+
+    private void tell(long position, MoveFrame.Reached reached) {
+        links.post(Position.sender(position), Fence.NONE, true).fill(reached);
+    }
+}

@@ -1,0 +1,200 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this kernel knows of where vats have gone. Any kernel can find any object from its name: the object's maker knows
+ * its vat, and the vat's maker, its <em>birth kernel</em>, knows where it is. A kernel that a vat only passed through keeps
+ * nothing.
+ */
+public final class Homes {
+    /** No kernel. */
+    public static final int NOWHERE = -1;
+
+    private static final int MOST_HINTS = 1 << 14;
+
+    /** A vat that has moved: at its home, at its birth kernel, and at the kernel that it is leaving. */
+    static final class Whereabouts {
+        final int kernel;
+
+        /** The frame that starts it there, which all others must follow, if this kernel sent that. */
+        long cut = Position.NONE;
+
+        /** These three are kept at its home. Objects outlive a vat that has ended. */
+        long objects;
+
+        boolean isSettled;
+        long earliestMillis;
+
+        Whereabouts(int kernel) {
+            this.kernel = kernel;
+        }
+
+        void write(Encoder out) {
+            out.number(kernel).name(cut).number(objects).flag(isSettled).number(earliestMillis);
+        }
+
+        static Whereabouts read(Decoder in) {
+            Whereabouts row = new Whereabouts(in.count());
+            row.cut = in.name();
+            row.objects = in.number();
+            row.isSettled = in.flag();
+            row.earliestMillis = in.number();
+            return row;
+        }
+    }
+
+    private final int self;
+    private final Mailboxes mailboxes;
+    private final Table<Whereabouts> vats;
+    private final Table<Long> departed;
+
+    /** Where objects were last heard to be. This is not stored: a wrong or missing hint only costs a detour. */
+    private final Map<Long, Integer> hints = new LinkedHashMap<>() {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<Long, Integer> eldest) {
+            return size() > MOST_HINTS;
+        }
+    };
+
+    /** Objects and vats whose makers must be told that they are gone, before the step ends. */
+    private final Deque<Long> gone = new ArrayDeque<>();
+
+    Homes(Store store, Mailboxes mailboxes) {
+        self = store.kernel();
+        this.mailboxes = mailboxes;
+        vats = store.table(Space.WHEREABOUTS, Whereabouts::write, Whereabouts::read);
+        departed = store.table(Space.DEPARTED_OBJECTS, (vat, out) -> out.name(vat), Decoder::name);
+    }
+
+    /** This kernel if the vat is here, or else the one to ask next. */
+    public int kernelOf(long vat) {
+        Whereabouts row = vats.peek(vat, 0);
+        return row == null ? Names.maker(vat) : row.kernel;
+    }
+
+    public boolean isHere(long vat) {
+        return kernelOf(vat) == self;
+    }
+
+    /** The time of a vat's turn, which is never before one that it had in another kernel. */
+    public long timeOf(long vat, long nowMillis) {
+        Whereabouts row = vats.peek(vat, 0);
+        return row == null ? nowMillis : Math.max(nowMillis, row.earliestMillis);
+    }
+
+    public void arrive(long vat, long objects, long earliestMillis) {
+        Whereabouts row = new Whereabouts(self);
+        row.objects = objects;
+        row.earliestMillis = earliestMillis;
+        vats.put(vat, 0, row);
+    }
+
+    /** Notes that all that a vat sent from its last kernel has passed. */
+    public void settle(long vat) {
+        Objects.requireNonNull(vats.edit(vat, 0)).isSettled = true;
+        removeIfOver(vat);
+    }
+
+    /** Sends a vat's frames to another kernel from now on, behind the one at {@code cut}. */
+    public void point(long vat, int kernel, long cut) {
+        Whereabouts row = new Whereabouts(kernel);
+        row.cut = cut;
+        vats.put(vat, 0, row);
+    }
+
+    /** Leaves it to the birth kernel to find a vat that has left. */
+    public void stopPointing(long vat) {
+        if (Names.maker(vat) != self) {
+            vats.remove(vat, 0);
+        }
+    }
+
+    /** Remembers the vat of an object that has left, if it was made here. */
+    public void noteDeparted(long object, long vat) {
+        if (Names.maker(object) == self) {
+            departed.put(object, 0, vat);
+        }
+    }
+
+    /** Forgets a vat that moved here, if it has ended and nothing can be sent to it any more. */
+    public void removeIfOver(long vat) {
+        Whereabouts row = vats.peek(vat, 0);
+        if (row != null && row.isSettled && row.objects == 0 && !mailboxes.isOpen(vat)) {
+            noteGone(vat);
+        }
+    }
+
+    /** Whether no vat is away from here, and none has come. */
+    boolean isEmpty() {
+        return vats.size() == 0 && departed.size() == 0;
+    }
+
+    boolean isSettled(long vat) {
+        Whereabouts row = vats.peek(vat, 0);
+        return row == null || row.isSettled;
+    }
+
+    /** What a frame for a vat must follow, at {@link #kernelOf} it. */
+    long[] fenceOf(long vat) {
+        Whereabouts row = vats.peek(vat, 0);
+        return row == null ? Fence.NONE : Fence.of(row.cut);
+    }
+
+    long vatOfDeparted(long object) {
+        return Objects.requireNonNullElse(departed.peek(object, 0), Names.NONE);
+    }
+
+    void objectMade(long vat) {
+        Whereabouts row = vats.edit(vat, 0);
+        if (row != null) {
+            row.objects++;
+        }
+    }
+
+    void objectCollected(long object, long vat) {
+        Whereabouts row = vats.edit(vat, 0);
+        if (row != null) {
+            row.objects--;
+            noteGone(object);
+            removeIfOver(vat);
+        }
+    }
+
+    void forget(long name) {
+        (Names.kind(name) == Names.Kind.OBJECT ? departed : vats).remove(name, 0);
+    }
+
+    @Nullable
+    Long takeGone() {
+        return gone.poll();
+    }
+
+    void learn(long object, int home) {
+        hints.put(object, home);
+    }
+
+    int hint(long object) {
+        return hints.isEmpty() ? NOWHERE : hints.getOrDefault(object, NOWHERE);
+    }
+
+    private void noteGone(long name) {
+        forget(name);
+        if (Names.maker(name) != self) {
+            gone.add(name);
+        }
+    }
+}

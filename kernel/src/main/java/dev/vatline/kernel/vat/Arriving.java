@@ -1,0 +1,136 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.frame.MoveFrame.CopiedRow;
+import dev.vatline.kernel.frame.MoveFrame.Step;
+import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.vat.MoveIn.Phase;
+import java.util.List;
+import java.util.Objects;
+
+/** The target's side of a move. The copy is in the usual tables from the start, so the cut has nothing to rearrange. */
+final class Arriving {
+    private final Store store;
+    private final Vats vats;
+    private final MoveTables moves;
+    private final VatRows rows;
+    private final Continuations continuations;
+    private final ParkedTurns parkedTurns;
+    private final Protocol protocol;
+
+    Arriving(
+            Store store,
+            Vats vats,
+            MoveTables moves,
+            VatRows rows,
+            Continuations continuations,
+            ParkedTurns parkedTurns,
+            Protocol protocol) {
+        this.store = store;
+        this.vats = vats;
+        this.moves = moves;
+        this.rows = rows;
+        this.continuations = continuations;
+        this.parkedTurns = parkedTurns;
+        this.protocol = protocol;
+    }
+
+    /** An offer may be that of a move which was given up long ago. Its cancellation then follows it. */
+    void offered(MoveFrame.Signal offer) {
+        MoveIn move = new MoveIn(offer.vat(), offer.move(), offer.kernel());
+        if (moves.arriving.has(move.vat) || moves.leaving.has(move.vat) || protocol.homes.isHere(move.vat)) {
+            signal(move.source, Step.REFUSED, move, 0);
+        } else {
+            moves.arriving.add(move.vat, move);
+            signal(move.source, Step.COPIED, move, 0);
+        }
+    }
+
+    void cancelled(MoveFrame.Signal signal) {
+        MoveIn move = moves.arriving.table.edit(signal.vat(), 0);
+        if (move != null && move.id == signal.move()) {
+            move.phase = Phase.DISCARDING;
+        }
+    }
+
+    void copied(MoveFrame.Copied copied) {
+        MoveIn move = write(copied.vat(), copied.rows());
+        move.receivedBytes += copied.sizeBytes();
+        signal(move.source, Step.COPIED, move, move.receivedBytes);
+    }
+
+    void queued(MoveFrame.Queued queued) {
+        Space space = Space.of(queued.key());
+        Key key = Key.of(queued.key());
+        if (queued.frame() instanceof MoveFrame.Told told) {
+            vats.inboxes.put(key, Mail.Told.of(told));
+            return;
+        }
+        Call call = (Call) queued.frame();
+        switch (space) {
+            case INBOXES -> vats.inboxes.put(key, new Mail.Delivery(call));
+            case CONTINUATIONS -> continuations.replaceChain(key.major(), key.minor(), call.steps());
+            default -> store.tableOf(space).putEncoded(key, store.encode(call, Call::writeFields));
+        }
+    }
+
+    void cut(MoveFrame.Cut cut) {
+        MoveIn move = write(cut.vat(), cut.rows());
+        move.phase = Phase.SETTLING;
+        protocol.homes.arrive(move.vat, move.objects, cut.timeMillis());
+        Vat vat = vats.edit(move.vat);
+        vat.isScheduled = false;
+        vats.wake(vat);
+        // An upgrade may have come while its parked turns were in neither kernel.
+        if (store.tableOf(Space.STALLS).minors(move.vat, 0, 1).length > 0) {
+            parkedTurns.retryAll(vat.program);
+        }
+        signal(Names.maker(move.vat), Step.ARRIVED, move, move.source);
+    }
+
+    /** At the vat's birth kernel. */
+    void record(MoveFrame.Signal arrived) {
+        if (arrived.kernel() != store.kernel()) {
+            protocol.homes.point(arrived.vat(), arrived.kernel(), Position.NONE);
+        }
+        MoveFrame recorded = new MoveFrame.Signal(Step.RECORDED, arrived.vat(), arrived.move(), store.kernel(), 0);
+        protocol.handover.send((int) arrived.number(), Position.NONE, recorded);
+    }
+
+    void settled(long vat) {
+        moves.arriving.edit(vat).phase = Phase.RELEASING;
+        protocol.homes.settle(vat);
+    }
+
+    boolean wantsPage(MoveIn move) {
+        return move.phase == Phase.DISCARDING || move.phase == Phase.RELEASING;
+    }
+
+    void turnPage(MoveIn peeked) {
+        MoveIn move = moves.arriving.edit(peeked.vat);
+        boolean isCleared = move.phase != Phase.DISCARDING || rows.clear(move.vat, move.walk, false);
+        if (isCleared && !protocol.retirement.reviewKept(move.vat)) {
+            moves.arriving.remove(move.vat);
+        }
+    }
+
+    private MoveIn write(long vat, List<CopiedRow> copies) {
+        MoveIn move = Objects.requireNonNull(moves.arriving.table.edit(vat, 0));
+        long statesBefore = store.tableOf(Space.STATES).size();
+        copies.forEach(row -> rows.write(vat, row, move.source));
+        move.objects += store.tableOf(Space.STATES).size() - statesBefore;
+        return move;
+    }
+
+    private void signal(int kernel, Step step, MoveIn move, long number) {
+        protocol.handover.send(
+                kernel, Position.NONE, new MoveFrame.Signal(step, move.vat, move.id, store.kernel(), number));
+    }
+}

@@ -1,0 +1,99 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.kernel.VatMove;
+import dev.vatline.kernel.link.Fence;
+import dev.vatline.kernel.link.Position;
+
+/** A move, as its source stores it. */
+final class MoveOut {
+    /** Stored by position. Up to {@link #COPYING} the move can be given up, and the vat is unharmed. */
+    enum Phase {
+        /** For the vat's last move to settle, or for the target to be ready. */
+        WAITING,
+        OFFERED,
+        /** The vat runs. Its rows go to the target by the page, and again whenever they change. */
+        COPYING,
+        /** The vat takes no turns, and what waits for it goes to the target. */
+        STOPPED,
+        /** The target has the vat. Its rows here are being deleted. */
+        CLEARING,
+        /** For the birth kernel to record the new home, and for the frames that the vat sent from here to pass. */
+        SETTLING
+    }
+
+    final long vat;
+    final String name;
+    final long id;
+    final int target;
+
+    /** Resolves when the vat runs at the target and its birth kernel knows. */
+    final long promise;
+
+    Phase phase = Phase.WAITING;
+    RowWalk walk = new RowWalk();
+
+    /** The position of its last frame to the target. */
+    long last = Position.NONE;
+
+    long sentBytes;
+    long confirmedBytes;
+
+    /** What had been sent when the walk through its saved rows ended. */
+    long walkedBytes;
+
+    boolean isRecorded;
+
+    /** For each link, as a position with the receiver in place of the sender: the last frame before the cut. */
+    long[] unpassed = Fence.NONE;
+
+    MoveOut(long vat, String name, long id, int target, long promise) {
+        this.vat = vat;
+        this.name = name;
+        this.id = id;
+        this.target = target;
+        this.promise = promise;
+    }
+
+    boolean canBeGivenUp() {
+        return phase == Phase.WAITING || phase == Phase.OFFERED || phase == Phase.COPYING;
+    }
+
+    boolean isCut() {
+        return phase == Phase.CLEARING || phase == Phase.SETTLING;
+    }
+
+    boolean hasWalked() {
+        return walk.space == VatRows.SAVED.size();
+    }
+
+    VatMove describe(int source) {
+        return new VatMove(vat, name, source, target, confirmedBytes, isCut());
+    }
+
+    void enter(Phase next) {
+        phase = next;
+        walk = new RowWalk();
+    }
+
+    void write(Encoder out) {
+        walk.write(
+                out.name(vat).text(name).name(id).number(target).name(promise).choice(phase));
+        out.name(last).number(sentBytes).number(confirmedBytes).number(walkedBytes);
+        out.flag(isRecorded).names(unpassed);
+    }
+
+    static MoveOut read(Decoder in) {
+        MoveOut move = new MoveOut(in.name(), in.text(), in.name(), in.count(), in.name());
+        move.phase = in.choice(Phase.values());
+        move.walk = RowWalk.read(in);
+        move.last = in.name();
+        move.sentBytes = in.number();
+        move.confirmedBytes = in.number();
+        move.walkedBytes = in.number();
+        move.isRecorded = in.flag();
+        move.unpassed = in.names();
+        return move;
+    }
+}

@@ -1,0 +1,84 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** The moves that this kernel is the source or the target of, and what they mean for the rest of it. */
+final class MoveTables {
+    /** The moves in one direction, by vat. There are few, so their keys stay in memory. */
+    static final class ByVat<V> {
+        final Table<V> table;
+        private final Set<Long> vats = new LinkedHashSet<>();
+
+        private ByVat(Table<V> table) {
+            this.table = table;
+            table.allKeys().stream().map(Key::major).forEach(vats::add);
+        }
+
+        void add(long vat, V move) {
+            vats.add(vat);
+            table.add(vat, 0, move);
+        }
+
+        void remove(long vat) {
+            vats.remove(vat);
+            table.remove(vat, 0);
+        }
+
+        boolean has(long vat) {
+            return table.peek(vat, 0) != null;
+        }
+
+        V edit(long vat) {
+            return Objects.requireNonNull(table.edit(vat, 0));
+        }
+
+        /** To read. */
+        List<V> all() {
+            return vats.stream()
+                    .map(vat -> Objects.requireNonNull(table.peek(vat, 0)))
+                    .toList();
+        }
+    }
+
+    final ByVat<MoveOut> leaving;
+    final ByVat<MoveIn> arriving;
+
+    MoveTables(Store store) {
+        leaving = new ByVat<>(store.table(Space.LEAVING_VATS, MoveOut::write, MoveOut::read));
+        arriving = new ByVat<>(store.table(Space.ARRIVING_VATS, MoveIn::write, MoveIn::read));
+    }
+
+    boolean isEmpty() {
+        return leaving.table.size() == 0 && arriving.table.size() == 0;
+    }
+
+    /** Whether changes to a vat's rows must go to its target. */
+    boolean isBeingCopied(long vat) {
+        MoveOut move = leaving.table.peek(vat, 0);
+        return move != null && (move.phase == MoveOut.Phase.COPYING || move.phase == MoveOut.Phase.STOPPED);
+    }
+
+    boolean isStopped(long vat) {
+        MoveOut move = leaving.table.peek(vat, 0);
+        return move != null && move.phase == MoveOut.Phase.STOPPED;
+    }
+
+    boolean isAwaited(long vat) {
+        MoveIn move = arriving.table.peek(vat, 0);
+        return move != null && move.phase == MoveIn.Phase.RECEIVING;
+    }
+
+    /** Whether a vat's rows here are only a copy, which nothing may act on. */
+    boolean isCopy(long vat) {
+        MoveOut out = leaving.table.peek(vat, 0);
+        MoveIn in = arriving.table.peek(vat, 0);
+        return (out != null && out.isCut()) || (in != null && in.isCopy());
+    }
+}

@@ -1,0 +1,138 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.VatMove;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.Router;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Drives the moves that this kernel is the source or the target of. Their work is done just before a seal, so a change to a
+ * row and the frame that copies it commit together.
+ */
+public final class Moving {
+    /** All moves together copy or clear one page this often, and the rest of the time is left to the vats. */
+    private static final long PAGE_MILLIS = 2;
+
+    private final int self;
+    private final Vats vats;
+    private final Turns turns;
+    private final MoveTables moves;
+    private final Leaving leaving;
+    private final Arriving arriving;
+    private final Router router;
+    private long pageMillis = Long.MIN_VALUE;
+
+    Moving(int self, Vats vats, Turns turns, MoveTables moves, Leaving leaving, Arriving arriving, Router router) {
+        this.self = self;
+        this.vats = vats;
+        this.turns = turns;
+        this.moves = moves;
+        this.leaving = leaving;
+        this.arriving = arriving;
+        this.router = router;
+    }
+
+    public void setTime(long steadyMillis) {
+        leaving.nowMillis = steadyMillis;
+    }
+
+    /** Has the host ask the directory, which starts the move if the vat may be moved. */
+    public void ask(long vat, int kernel) {
+        boolean isMovable = vats.isOpen(vat) && !vats.edit(vat).isSession && vat != Names.systemVat(self);
+        Value request = isMovable && !moves.leaving.has(vat) ? turns.requestToMove(vats.edit(vat), kernel) : null;
+        if (request != null) {
+            Call call =
+                    Continuation.toRetry(Names.host(self), request, null, true).asCall();
+            vats.post(Names.systemVat(self), new Mail.Delivery(call));
+        }
+    }
+
+    public List<VatMove> list() {
+        return Stream.concat(
+                        moves.leaving.all().stream().map(move -> move.describe(self)),
+                        moves.arriving.all().stream()
+                                .map(move -> new VatMove(
+                                        move.vat,
+                                        vats.nameOf(move.vat),
+                                        move.source,
+                                        self,
+                                        move.receivedBytes,
+                                        !move.isCopy())))
+                .toList();
+    }
+
+    /** When a seal next has something to do for a move, by the steady clock, or Long.MAX_VALUE. */
+    public long dueMillis() {
+        if (moves.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long dueMillis = Long.MAX_VALUE;
+        boolean wantsPage = moves.arriving.all().stream().anyMatch(arriving::wantsPage);
+        for (MoveOut move : moves.leaving.all()) {
+            dueMillis = Math.min(dueMillis, leaving.dueMillis(move));
+            wantsPage |= leaving.wantsPage(move);
+        }
+        return wantsPage ? Math.min(dueMillis, Math.max(pageMillis, leaving.nowMillis)) : dueMillis;
+    }
+
+    /** Comes first in a seal. Nothing after it may change a vat's saved rows. */
+    public void seal() {
+        if (moves.isEmpty()) {
+            return;
+        }
+        moves.leaving.all().forEach(leaving::advance);
+        moves.arriving.all().stream()
+                .filter(move -> arriving.wantsPage(move) && takePage())
+                .forEach(arriving::turnPage);
+        sendChanges();
+        boolean hasCut = false;
+        for (MoveOut move : moves.leaving.all()) {
+            if (leaving.wantsPage(move) && takePage()) {
+                leaving.turnPage(move);
+            }
+            hasCut |= leaving.cut(move);
+        }
+        if (hasCut) {
+            sendChanges();
+        }
+    }
+
+    void start(Act.MoveVat move) {
+        leaving.start(move.object(), move.kernel(), move.promise());
+    }
+
+    void receive(MoveFrame frame) {
+        switch (frame) {
+            case MoveFrame.Copied copied -> arriving.copied(copied);
+            case MoveFrame.Queued queued -> arriving.queued(queued);
+            case MoveFrame.Cut cut -> arriving.cut(cut);
+            case MoveFrame.Signal signal -> {
+                switch (signal.step()) {
+                    case OFFER -> arriving.offered(signal);
+                    case CANCEL -> arriving.cancelled(signal);
+                    case ARRIVED -> arriving.record(signal);
+                    case SETTLED -> arriving.settled(signal.vat());
+                    case REFUSED, COPIED, RECORDED -> leaving.hear(signal);
+                }
+            }
+            default -> throw new IllegalArgumentException(frame + " is no step of a move");
+        }
+    }
+
+    private void sendChanges() {
+        router.endStep();
+        moves.leaving.all().forEach(leaving::sendChanges);
+    }
+
+    private boolean takePage() {
+        boolean isDue = pageMillis <= leaving.nowMillis;
+        pageMillis = isDue ? leaving.nowMillis + PAGE_MILLIS : pageMillis;
+        return isDue;
+    }
+}
