@@ -34,6 +34,7 @@ public final class PeerRouter implements Channels.Events {
     private final Routes routes;
     private final Copies copies;
     private final Releases releases;
+    private final Announcements announcements;
 
     public PeerRouter(
             Loop loop,
@@ -53,6 +54,7 @@ public final class PeerRouter implements Channels.Events {
         routes = new Routes(loop, self, channels, funnels, random, listener::routeChanged);
         copies = new Copies(loop, self, channels, funnels, options.secondCopies);
         releases = new Releases(self, channels, routes, funnels, this);
+        announcements = new Announcements(self, channels);
     }
 
     public Channels channels() {
@@ -115,6 +117,7 @@ public final class PeerRouter implements Channels.Events {
     /** Once a second. */
     public void tick() {
         crowding.tick();
+        announcements.warm();
         warm();
     }
 
@@ -122,7 +125,10 @@ public final class PeerRouter implements Channels.Events {
     public void received(Sender sender, PeerMessage message) {
         switch (message) {
             case PeerMessage.ForGroup _, PeerMessage.ForNode _ -> listener.received(sender, message);
-            case PeerMessage.Leader leader -> routes.told(sender.node(), leader);
+            case PeerMessage.Leader leader -> {
+                routes.told(sender.node(), leader);
+                announcements.heard(sender.node(), leader);
+            }
             case PeerMessage.Lossy _ -> copies.lossSeen();
             case PeerMessage.Relayed relayed -> funnels.received(sender, relayed, this::received);
             case PeerMessage.Funnel offer -> routes.offered(sender.node(), offer);
