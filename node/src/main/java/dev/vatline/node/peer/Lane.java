@@ -12,8 +12,10 @@ public enum Lane {
     LINKS(Precedence.NODE),
     /** Second copies of kernels' and logs' packets, which a packet lost on the other connection does not hold up. */
     COPIES(Precedence.CLIENT),
-    /** Third copies of logs' packets, while packets are being lost between regions. */
-    LOG_COPIES(Precedence.CLIENT);
+    /** This and the next two carry more copies of logs' packets, while packets are being lost between regions. */
+    THIRD_COPIES(Precedence.CLIENT),
+    FOURTH_COPIES(Precedence.CLIENT),
+    FIFTH_COPIES(Precedence.CLIENT);
 
     final Precedence precedence;
 

@@ -12,14 +12,18 @@ import java.util.random.RandomGenerator;
  * their connection, and a loss holds up everything behind it for a round trip. At 1% that is a third of the time, so one
  * {@linkplain Copies second copy} would not do.
  *
- * <p>While packets are being lost, each of a few more connections therefore carries the whole stream. They are written in
+ * <p>While packets are being lost, each of four more connections therefore carries the whole stream. They are written in
  * turn, so each has few packets to lose. The receiver takes every message from whichever has it first. At other times a
  * few messages are copied, to notice loss.
  */
 public final class LogCopies {
-    private static final List<Lane> LANES = List.of(Lane.COPIES, Lane.LOG_COPIES);
-    private static final long TURN_NANOS = 4_000_000;
-    private static final int MOST_COPIED_BYTES = 32 << 10;
+    private static final List<Lane> LANES =
+            List.of(Lane.COPIES, Lane.THIRD_COPIES, Lane.FOURTH_COPIES, Lane.FIFTH_COPIES);
+    private static final long TURN_NANOS = 2_000_000;
+
+    /** A stream that is busier than this would be held up on every connection at once. */
+    private static final int MOST_BYTES_PER_SECOND = 2 << 20;
+
     private static final int SAMPLE_MESSAGES = 8;
     private static final long SAMPLE_MILLIS = 100;
 
@@ -34,12 +38,25 @@ public final class LogCopies {
         long serial = random.nextLong(2 * NEAR_SERIALS, 1L << 48);
         long sampledSerial;
         long sampledMillis;
-        int bytesThisTurn;
+        long second;
+        long bytesThisSecond;
+        long bytesLastSecond;
         int lane;
         boolean isTakingTurns;
 
         Outgoing(int member) {
             this.member = member;
+        }
+
+        /** Counts a message, and returns the bytes of this second or of the last, whichever has more. */
+        long count(int bytes, long nowMillis) {
+            if (second != nowMillis / 1000) {
+                second = nowMillis / 1000;
+                bytesLastSecond = bytesThisSecond;
+                bytesThisSecond = 0;
+            }
+            bytesThisSecond += bytes;
+            return Math.max(bytesThisSecond, bytesLastSecond);
         }
     }
 
@@ -77,18 +94,17 @@ public final class LogCopies {
         if (stream == null) {
             return;
         }
-        boolean isBulk = stream.bytesThisTurn + packet.length > MOST_COPIED_BYTES
+        long nowMillis = channels.loop.steadyMillis();
+        boolean isBulk = stream.count(packet.length, nowMillis) > MOST_BYTES_PER_SECOND
                 || channels.isBackedUp(member, Lane.REPLICATION);
         if (!isBulk && copies.isLossy()) {
             stream.unsent.forEach(packets -> packets.add(packet));
-            stream.bytesThisTurn += packet.length;
             if (!stream.isTakingTurns) {
                 takeTurn(stream);
             }
             return;
         }
         stream.unsent.forEach(List::clear);
-        long nowMillis = channels.loop.steadyMillis();
         if (!isBulk
                 && stream.serial - stream.sampledSerial >= SAMPLE_MESSAGES
                 && nowMillis - stream.sampledMillis >= SAMPLE_MILLIS) {
@@ -138,7 +154,6 @@ public final class LogCopies {
 
     private void takeTurn(Outgoing stream) {
         stream.lane = (stream.lane + 1) % LANES.size();
-        stream.bytesThisTurn = 0;
         List<byte[]> packets = stream.unsent.get(stream.lane);
         stream.isTakingTurns = !packets.isEmpty();
         if (stream.isTakingTurns) {

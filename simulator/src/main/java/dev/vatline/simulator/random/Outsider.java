@@ -97,8 +97,13 @@ final class Outsider extends ApiVoice {
         return !isDying && troupe.isWaiting();
     }
 
+    /** A client that is between connections looks idle. With a request to save, the world is not quiet until it is back. */
     void awaitSession() {
-        process.client().kernel();
+        Client latest = process.client();
+        latest.kernel();
+        Deferred<String> request = latest.newPromise();
+        request.resolver().resolve("");
+        latest.release(request.promise());
     }
 
     /** Another than {@link #client}, if the process has been replaced. */
