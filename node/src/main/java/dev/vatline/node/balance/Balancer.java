@@ -12,11 +12,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Takes work off loops that are well above their region's mean. A shift must leave every loop that gains by it well below
  * where the relieved one was, even allowing for how much their measurements vary. So at steady load the shifts come to an end, and where all are overloaded there are none.
+ *
+ * <p>A loop's heaviest replica stays unless its node is slow. It would be as heavy anywhere, and moving it costs the most.
  */
 public final class Balancer {
     /** A loop that gains must stay below this much of the one that is relieved. */
@@ -34,6 +37,7 @@ public final class Balancer {
     private final LoadTable table;
     private final boolean isCalm;
     private final Map<Slot, List<Seat>> movable = new HashMap<>();
+    private final Map<Slot, Seat> heaviest = new HashMap<>();
     private final Set<Integer> shifted = new HashSet<>();
 
     /** Nodes that a copy is on its way to or from. */
@@ -43,6 +47,14 @@ public final class Balancer {
         this.table = table;
         this.isCalm = isCalm;
         for (Seat seat : seats) {
+            for (int node : seat.replicas()) {
+                if (table.isUsable(node)) {
+                    heaviest.merge(
+                            table.slot(node, seat.kernel()),
+                            seat,
+                            BinaryOperator.maxBy(Comparator.comparingDouble(each -> table.workOn(each, node))));
+                }
+            }
             if (!seat.leaving().isEmpty()) {
                 copying.addAll(seat.replicas());
             } else if (!table.isResting(seat) && seat.replicas().stream().allMatch(table::isUsable)) {
@@ -76,7 +88,8 @@ public final class Balancer {
         }
         return movable.getOrDefault(source, List.of()).stream()
                 .filter(seat -> !shifted.contains(seat.kernel()))
-                .filter(seat -> isSlow || (isCalm && table.isSteady(seat.kernel())))
+                .filter(seat ->
+                        isSlow || (isCalm && table.isSteady(seat.kernel()) && !seat.equals(heaviest.get(source))))
                 .flatMap(seat -> shifts(seat, source.node()))
                 .map(shift -> weigh(shift, source))
                 .filter(option -> load - option.left >= LoadTable.LEAST_WORK)

@@ -131,8 +131,7 @@ public final class LoadTable {
     }
 
     double loadAfter(Slot slot, Shift shift) {
-        double change = share(shift.result(), slot.node) - share(shift.seat(), slot.node);
-        return load(slot) + slowness(slot.node) * change * work(shift.seat().kernel());
+        return load(slot) + slowness(slot.node) * (workOn(shift.result(), slot.node) - workOn(shift.seat(), slot.node));
     }
 
     /** How far its load has lately varied, either way. */
@@ -188,11 +187,16 @@ public final class LoadTable {
         return measured.work().cores() / (isUsable(measured.node()) ? slowness(measured.node()) : 1);
     }
 
+    /** The part of that which falls to a node. */
+    double workOn(Seat seat, int node) {
+        return share(seat, node) * work(seat.kernel());
+    }
+
     private void add(Seat seat, int sign) {
         for (int node : seat.replicas()) {
             if (isUsable(node)) {
                 int loop = slot(node, seat.kernel()).loop;
-                row(node).work[loop] += sign * share(seat, node) * work(seat.kernel());
+                row(node).work[loop] += sign * workOn(seat, node);
                 row(node).doubt[loop] += sign * share(seat, node) * doubt(seat.kernel());
             }
         }

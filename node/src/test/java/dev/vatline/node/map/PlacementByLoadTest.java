@@ -123,6 +123,18 @@ class PlacementByLoadTest {
     }
 
     @Test
+    void aHotKernelStaysWhereItIsAndTheOthersLeave() {
+        ModelCluster cluster = new ModelCluster(USUAL, 12, 1);
+        cluster.work = kernel -> kernel == 0 ? 0.6 : kernel < 3 ? 0 : 0.25;
+
+        assertThat(cluster.run(300))
+                .noneMatch(decision -> decision.shift().seat().kernel() == 0);
+        assertThat(cluster.kernels())
+                .filteredOn(seat -> seat.holders().contains(0) && seat.kernel() > 2)
+                .isEmpty();
+    }
+
+    @Test
     void afterGrowthAndADrainTheKernelsWithWorkAreSpread() throws Exception {
         ModelCluster cluster = new ModelCluster(USUAL, 3, 1);
         cluster.work = kernel -> kernel < 9 ? 0.1 : 0;
@@ -153,11 +165,14 @@ class PlacementByLoadTest {
             cluster.work = kernel -> work[kernel];
             cluster.noise = 0.05;
             double busiest = cluster.busiestLoop();
-            List<Decision> moves = cluster.run(900);
+            List<Decision> moves = cluster.run(1200);
+            // Noise can tip a close case at any time, once.
+            cluster.noise = 0;
+            cluster.run(300);
 
             assertThat(cluster.run(300).size())
                     .as("seed %d comes to rest", seed)
-                    .isLessThanOrEqualTo(1);
+                    .isZero();
             assertThat(moves.size()).as("seed %d", seed).isLessThanOrEqualTo(3 * founding.size());
             assertThat(cluster.busiestLoop()).as("seed %d", seed).isLessThanOrEqualTo(1.05 * busiest);
             for (Seat seat : cluster.kernels()) {
