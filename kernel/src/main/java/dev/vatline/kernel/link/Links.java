@@ -104,7 +104,8 @@ public final class Links {
             return envelope;
         }
         if (abandonments.has(receiver)) {
-            returned.add(new Envelope(receiver, Position.of(self, 1), after, agenda.flow()));
+            // The peer may be alive, and others may not have abandoned it yet. So the position is one that never passes.
+returned.add(new Envelope(receiver, Position.of(self, sent(receiver) + 1), after, agenda.flow()));
             return returned.getLast();
         }
         store.noteChange();
@@ -210,7 +211,7 @@ public final class Links {
                 : link(receiver).outbox.sent();
     }
 
-    /** This kernel's frames up to this sequence number are known to have passed the receiver's gate. */
+    /** This kernel's frames up to this sequence number are known to have passed the receiver's gate, or never will. */
     public long passed(int receiver) {
         if (abandonments.has(receiver)) {
             return Long.MAX_VALUE;
@@ -226,7 +227,7 @@ public final class Links {
         if (home == self) {
             return gate.hasPassed(position);
         }
-        return Position.sender(position) == self && Position.sequence(position) <= passed(home);
+        return Position.sender(position) == self && Position.sequence(position) <= link(home).outbox.passed();
     }
 
     /** Takes a packet, and gives {@code arrivals} each frame that has not come before. */

@@ -133,7 +133,7 @@ final class Outbox {
     List<Envelope> discardOldest(int sender) {
         Bundle bundle = bundle(acknowledged + 1);
         List<Envelope> frames = open(sender, bundle);
-        acknowledge(bundle.lastSequence(), bundle.lastSequence());
+        acknowledge(bundle.lastSequence(), passed);
         return frames;
     }
 
