@@ -1,5 +1,7 @@
 package dev.vatline.cli;
 
+import dev.vatline.cli.admin.AbandonCommand;
+import dev.vatline.cli.admin.PlacementCommand;
 import dev.vatline.cli.admin.BackupCommand;
 import dev.vatline.cli.admin.BreakCommand;
 import dev.vatline.cli.admin.CyclesCommand;
@@ -68,7 +70,9 @@ public final class Main {
             ParkedCommand.class,
             FailuresCommand.class,
             NodesCommand.class,
-            OverrideCommand.class,
+            PlacementCommand.class,
+OverrideCommand.class,
+ AbandonCommand.class,
             TokenCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /** Starts a client's session, and ends it. */
 final class Lifecycle {
-    private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+    private static final long CLAIM_AGAIN_NANOS = 1_000_000_000;
+private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
 
     private final ClientOptions options;
     private final Environment environment;
@@ -107,7 +108,7 @@ final class Lifecycle {
     private void findSession(String name) {
         Session asking = new Session(options.named(null), environment);
         scout = asking;
-        var _ = asking.ended.thenRun(() -> scout = null);
+        var _ = asking.ended.thenRun(() -> scout = asking.equals(scout) ? null : scout);
         asking.start();
         Promise<Integer> kernel = new HostDirectory(asking.scope, 0, "").claimSession(name);
         Held answer = asking.scope.own(Objects.requireNonNull(References.handleOf(kernel)));
@@ -115,6 +116,15 @@ final class Lifecycle {
                 .thenRun(() -> session.onLoop(() -> {
                     asking.onLoop(asking::leave);
                     Failure failure = kernel.failure().orElse(null);
+                    if (failure != null && failure.type().equals("Abandoned")) {
+                        // The name's shard is on its way to another kernel.
+                        environment.loop().schedule(CLAIM_AGAIN_NANOS, () -> {
+                            if (!session.ended.isDone()) {
+                                findSession(name);
+                            }
+                        });
+                        return;
+                    }
                     if (failure != null) {
                         session.end(Failures.notRun(failure.type(), failure.message()));
                         return;

@@ -212,7 +212,9 @@ final class Line implements Connection.Listener {
                 return;
             }
         }
-        if (route.isHolder(node)) {
+        if (route.isAbandoned()) {
+            owner.rejected("the session's kernel, " + route.kernel() + ", was lost, and an operator has abandoned it");
+        } else if (route.isHolder(node)) {
             route.reached(node);
             send(new ToNode.Attach(route.kernel()));
             open = true;

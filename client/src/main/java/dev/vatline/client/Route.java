@@ -67,7 +67,7 @@ final class Route {
         if (seats.isEmpty() && options.region() != null) {
             return "there is no region \"" + region + "\": the cluster has " + map().regions();
         }
-        List<ClusterMap.Seat> choices = seats.isEmpty() ? map().kernels() : seats;
+        List<ClusterMap.Seat> choices = seats.isEmpty() ? map().liveKernels() : seats;
         use(choices.get(random.nextInt(choices.size())).kernel());
         return null;
     }
@@ -86,7 +86,11 @@ final class Route {
     }
 
     boolean isFirstChoice(int node) {
-        return isPlaced() && map().kernel(kernel).holders().getFirst() == node;
+        return isPlaced() && map().kernel(kernel).holders().indexOf(node) == 0;
+    }
+
+    boolean isAbandoned() {
+        return isPlaced() && map().kernel(kernel).isAbandoned();
     }
 
     @Nullable
@@ -131,7 +135,7 @@ final class Route {
     }
 
     private List<ClusterMap.Seat> seatsIn(String region) {
-        return map().kernels().stream()
+        return map().liveKernels().stream()
                 .filter(seat -> seat.region().equals(region))
                 .toList();
     }

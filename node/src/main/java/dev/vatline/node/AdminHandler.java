@@ -59,7 +59,8 @@ final class AdminHandler {
                 withDriver(kernel, reply, driver -> Reading.start(driver, shards.of(kernel).loop, query, reply));
             case AdminRequest.Break(int kernel, Breakage order) ->
                 change(kernel, k -> k.breakPromise(order), "it has settled or moved on since it was looked at", reply);
-            case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
+            case AdminRequest.MakeRepairs order -> repair(order, reply);
+case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
             case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, reply);
             case AdminRequest.Copy copy -> copy(copy, reply);
             case AdminRequest.ReadCharter _ -> readCharter(reply);
@@ -97,6 +98,14 @@ final class AdminHandler {
                 request.kernel(),
                 reply,
                 driver -> driver.change(change, _ -> reply.accept(new AdminReply.Decided(count[0]))));
+    }
+
+    private void repair(AdminRequest.MakeRepairs order, Consumer<AdminReply> reply) {
+        if (self.charter().version() < order.mapVersion()) {
+            reply.accept(NOT_HERE);
+        } else {
+            change(order.kernel(), kernel -> kernel.repair(order.batch()), "it has had other repairs meanwhile", reply);
+        }
     }
 
     private void change(int kernel, Predicate<Kernel> change, String otherwise, Consumer<AdminReply> reply) {

@@ -4,11 +4,20 @@ import java.util.List;
 
 /** The cluster's kernels, as this node knows them. Any kernel's thread may call it, and it must not block. */
 public interface Topology {
-    /** How many kernels, from kernel zero, hold the directory. It is the same everywhere for the cluster's life. */
+    /** How many parts the directory has. It is the same everywhere for the cluster's life. */
     int shards();
 
     /** The region of each kernel, by its number. The list is immutable, and a later one may be longer. */
     List<String> regions();
+
+    /** The kernel that holds a part of the directory: the one of that number, or its heir. */
+    default int kernelOfShard(int shard) {
+        return shard;
+    }
+
+    default boolean isAbandoned(int kernel) {
+        return false;
+    }
 
     /** A cluster that never grows, in which every kernel holds a part of the directory. */
     static Topology fixed(List<String> regions) {

@@ -18,7 +18,7 @@ record BackupSummary(
         return new BackupSummary(
                 manifest.charter().map().cluster(),
                 manifest.started().toString(),
-                manifest.kernels().size(),
+                manifest.charter().map().liveKernels().size(),
                 manifest.rows(),
                 manifest.bytes(),
                 manifest.origin().text(),

@@ -24,7 +24,7 @@ public final class NodesCommand {
     /** What each of these commands takes. */
     static final class Change {
         @Mixin
-        private ClusterOptions cluster = new ClusterOptions();
+        ClusterOptions cluster = new ClusterOptions();
 
         @Option(
                 names = "--wait",

@@ -1,5 +1,6 @@
 package dev.vatline.cli.admin;
 
+import dev.vatline.node.charter.Charter;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.node.admin.AdminClient;
@@ -65,6 +66,11 @@ final class Operator implements AutoCloseable {
         expect(
                 (needsCheckIns ? client.ask(request, CHECK_INS_PATIENCE) : client.ask(request)).join(),
                 AdminReply.Done.class);
+    }
+
+    /** As the keepers have it. Unlike a status, this waits for no silent node. */
+    Charter charter() {
+        return ask(new AdminRequest.ReadCharter(), AdminReply.Chartered.class).charter();
     }
 
     AdminReply.Reports status() {

@@ -114,7 +114,7 @@ public final class StatusCommand implements Callable<Integer> {
                         .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
                         .map(node -> row(node, health.node(node.id())))
                         .toList(),
-                map.kernels().stream()
+                map.liveKernels().stream()
                         .map(seat -> row(seat, health.lead(seat.kernel()), map))
                         .toList());
     }

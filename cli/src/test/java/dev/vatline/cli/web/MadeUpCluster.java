@@ -1,5 +1,6 @@
 package dev.vatline.cli.web;
 
+import dev.vatline.node.charter.Placement;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
@@ -46,6 +47,7 @@ final class MadeUpCluster {
         return new AdminReply.Reports(
                 new ClusterMap("made-up", 1, NODES, nodes, seats),
                 seats.getFirst(),
+ Placement.REGION,
                 IntStream.range(0, NODES)
                         .filter(id -> !DOWN.contains(id))
                         .mapToObj(id -> report(id, seconds))
@@ -57,6 +59,7 @@ final class MadeUpCluster {
         return new AdminReply.Reports(
                 all.map(),
                 all.keepers(),
+ all.placement(),
                 all.nodes().stream()
                         .filter(node -> !region(node.node()).equals("asia"))
                         .toList());

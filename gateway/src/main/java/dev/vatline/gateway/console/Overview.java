@@ -54,7 +54,7 @@ public record Overview(
                 .toList();
         return new Overview(
                 map.cluster(),
-                map.kernels().size(),
+                map.liveKernels().size(),
                 health.censuses().size(),
                 problems.size(),
                 problems.stream().limit(MAX_LISTED).toList(),

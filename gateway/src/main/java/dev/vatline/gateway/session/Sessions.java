@@ -68,7 +68,7 @@ public final class Sessions {
         if (self == null) {
             throw new Rejection(503, "Unavailable", "this node is not in the cluster's map");
         }
-        List<ClusterMap.Seat> led = map.kernels().stream()
+        List<ClusterMap.Seat> led = map.liveKernels().stream()
                 .filter(seat -> seat.holders().getFirst() == self.id())
                 .toList();
         ClientOptions options = ClientOptions.of(

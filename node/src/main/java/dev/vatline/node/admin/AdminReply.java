@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.node.charter.Placement;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows.Row;
@@ -25,7 +26,7 @@ public sealed interface AdminReply {
     record Unavailable(String reason) implements AdminReply {}
 
     /** The map of the node that was asked, and the report of each node that answered it. */
-    record Reports(ClusterMap map, Seat keepers, List<NodeReport> nodes) implements AdminReply {
+    record Reports(ClusterMap map, Seat keepers, Placement placement, List<NodeReport> nodes) implements AdminReply {
         /** The names of the nodes that did not answer, or that have a map older than {@code version}. */
         public List<String> nodesBehind(long version) {
             Health health = new Health(this);
@@ -97,6 +98,7 @@ public sealed interface AdminReply {
             case Reports reports -> {
                 reports.map.write(out.tag(3));
                 reports.keepers.write(out);
+ out.choice(reports.placement);
                 out.list(reports.nodes, NodeReport::write);
             }
             case Report(NodeReport report) -> report.write(out.tag(4));
@@ -114,7 +116,7 @@ public sealed interface AdminReply {
                 case 0 -> new Done();
                 case 1 -> new Refused(in.text());
                 case 2 -> new Unavailable(in.text());
-                case 3 -> new Reports(ClusterMap.read(in), Seat.read(in), in.list(NodeReport::read));
+                case 3 -> new Reports(ClusterMap.read(in), Seat.read(in), in.choice(Placement.values()), in.list(NodeReport::read));
                 case 4 -> new Report(NodeReport.read(in));
                 case 5 -> new Decided(in.count());
                 case 6 -> new Tokens(in.list(Token::read));

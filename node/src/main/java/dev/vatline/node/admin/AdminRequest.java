@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Kernel;
@@ -63,6 +64,9 @@ public sealed interface AdminRequest {
 
     record Break(int kernel, Breakage order) implements AdminRequest {}
 
+    /** Is done only by a leader that has this version of the map, and so has abandoned what that has. */
+    record MakeRepairs(int kernel, long mapVersion, Repair.Batch batch) implements AdminRequest {}
+
     /** One step of a backup. It must be sent to the node that leads the kernel, and is not passed on. */
     record Copy(int kernel, long backup, Step step) implements AdminRequest {
         /** Each of the first three must be done by all kernels before any is asked for the next. */
@@ -115,6 +119,7 @@ public sealed interface AdminRequest {
             case ReadCharter _ -> out.tag(49);
             case Examine examine -> Records.write(examine, out.tag(32));
             case Break order -> Records.write(order, out.tag(33));
+ case MakeRepairs order -> Records.write(order, out.tag(40));
         }
         return out.finish();
     }
@@ -133,6 +138,7 @@ public sealed interface AdminRequest {
                 case 49 -> new ReadCharter();
                 case 32 -> Records.read(Examine.class, in);
                 case 33 -> Records.read(Break.class, in);
+ case 40 -> Records.read(MakeRepairs.class, in);
                 case 64 -> new ListTraces();
                 case 65 -> Records.read(ReadTrace.class, in);
                 case 66 -> new Sample();

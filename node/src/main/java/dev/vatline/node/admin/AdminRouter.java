@@ -71,7 +71,8 @@ public final class AdminRouter {
             case AdminRequest.Status _ -> ask(request, everyone(), this::reports, reply);
             case AdminRequest.Decide decide -> askGroup(request, decide.kernel(), reply);
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
-            case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
+            case AdminRequest.MakeRepairs order -> askGroup(request, order.kernel(), reply);
+case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
             case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) ->
@@ -151,7 +152,9 @@ public final class AdminRouter {
         Seat seat = self.charter().seat(group);
         if (seat == null) {
             reply.accept(new AdminReply.Refused("there is no kernel " + group));
-        } else {
+        } else if (seat.isAbandoned()) {
+ reply.accept(new AdminReply.Refused("kernel " + group + " has been abandoned"));
+} else {
             ask(request, seat.holders(), answers -> best(answers, group), reply);
         }
     }
@@ -218,7 +221,7 @@ public final class AdminRouter {
             }
         }
         nodes.sort(Comparator.comparingInt(NodeReport::node));
-        return new AdminReply.Reports(self.map(), self.charter().keepers(), nodes);
+        return new AdminReply.Reports(self.map(), self.charter().keepers(), self.charter().layout().placement(), nodes);
     }
 
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */

@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.node.charter.Placement;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.charter.Charter;
@@ -58,7 +59,7 @@ public final class Health {
 
     /** Whether every kernel has a leader that is running it. */
     public boolean isServing() {
-        return map.kernels().stream().allMatch(seat -> leads.containsKey(seat.kernel()));
+        return map.liveKernels().stream().allMatch(seat -> leads.containsKey(seat.kernel()));
     }
 
     /** The tables of each kernel that is serving. */
@@ -80,10 +81,15 @@ public final class Health {
 
     /** Whether each kernel is led by the node that the map prefers. */
     public boolean isEven() {
-        return map.kernels().stream().allMatch(seat -> {
+        return map.liveKernels().stream().allMatch(seat -> {
             Lead lead = lead(seat.kernel());
             return lead != null && lead.node == seat.replicas().getFirst();
         });
+    }
+
+    /** How many kernels are not yet meant to have their replicas where the placement has them. */
+    public long misplaced() {
+        return map.liveKernels().stream().filter(seat -> !reports.placement().fits(seat, map.nodes())).count();
     }
 
     /** The work that programs have left for an operator, in words. Time does not mend it, and nodes may be stopped. */
@@ -108,6 +114,13 @@ public final class Health {
         List<String> problems = new ArrayList<>();
         addSilentNodes(problems);
         addLeaderlessGroups(problems);
+        if (!map.unrepaired().isEmpty()) {
+            problems.add("calls may still wait for kernels that were abandoned. If `vatline abandon` has stopped, run it again");
+        }
+        if (misplaced() > 0 || reports.placement() == Placement.SPREADING) {
+            problems.add("the placement is changing to %s, and %d kernels have a replica yet to move"
+                    .formatted(reports.placement() == Placement.REGION ? "region" : "spread", misplaced()));
+        }
         for (Member node : map.nodes()) {
             NodeReport report = node(node.id());
             if (node.standing() == Standing.DRAINING) {
@@ -155,7 +168,7 @@ public final class Health {
         if (lead(keepers) == null) {
             problems.add(Charter.show(keepers) + " has no leader");
         }
-        List<Integer> leaderless = map.kernels().stream()
+        List<Integer> leaderless = map.liveKernels().stream()
                 .map(Seat::kernel)
                 .filter(kernel -> lead(kernel) == null)
                 .toList();

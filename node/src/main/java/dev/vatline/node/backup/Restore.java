@@ -14,7 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
+
 
 /** Reads a backup, and fills the empty storage of a new cluster's nodes from it. It blocks. */
 public record Restore(Path folder, Manifest manifest) {
@@ -39,7 +39,7 @@ public record Restore(Path folder, Manifest manifest) {
     }
 
     public List<Integer> allKernels() {
-        return IntStream.range(0, manifest.kernels().size()).boxed().toList();
+        return manifest.charter().map().liveKernels().stream().map(ClusterMap.Seat::kernel).toList();
     }
 
     /** The kernels that a founder of the new cluster holds. Only their files are needed on its machine. */

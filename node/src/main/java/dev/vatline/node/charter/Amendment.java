@@ -1,5 +1,6 @@
 package dev.vatline.node.charter;
 
+import java.util.List;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
@@ -16,6 +17,15 @@ public sealed interface Amendment {
     /** Adds a node in a dead one's region, and removes the dead one once its replicas have been rebuilt. */
     record Replace(String dead, String name, Address address) implements Amendment {}
 
+    /** Gives up kernels that are lost for good, and the silent nodes that held them. */
+    record Abandon(List<Integer> kernels) implements Amendment {}
+
+    /** Says that nothing waits for these abandoned kernels any more, and that their heirs have their names. */
+    record Repaired(List<Integer> kernels) implements Amendment {}
+
+    /** Moves every kernel's followers to where another placement has them. */
+    record Place(Placement placement) implements Amendment {}
+
     record Issue(Token token) implements Amendment {}
 
     record Revoke(String name) implements Amendment {}
@@ -28,6 +38,9 @@ public sealed interface Amendment {
                 out.tag(2).text(replace.dead).text(replace.name).text(replace.address.toString());
             case Issue(Token token) -> token.write(out.tag(3));
             case Revoke(String name) -> out.tag(4).text(name);
+ case Abandon(List<Integer> kernels) -> out.tag(16).list(kernels, (kernel, to) -> to.number(kernel));
+ case Repaired(List<Integer> kernels) -> out.tag(17).list(kernels, (kernel, to) -> to.number(kernel));
+ case Place(Placement placement) -> out.tag(18).choice(placement);
         }
     }
 
@@ -39,6 +52,9 @@ public sealed interface Amendment {
             case 2 -> new Replace(in.text(), in.text(), address(in));
             case 3 -> new Issue(Token.read(in));
             case 4 -> new Revoke(in.text());
+ case 16 -> new Abandon(in.list(Decoder::count));
+ case 17 -> new Repaired(in.list(Decoder::count));
+ case 18 -> new Place(in.choice(Placement.values()));
             default -> throw Decoder.unknown("amendment", tag);
         };
     }

@@ -62,8 +62,7 @@ public final class Founding {
         Seat keepers = founding.keepers();
         List<List<Integer>> firstMembers = new ArrayList<>(List.of(keepers.replicas()));
         seats.forEach(seat -> firstMembers.add(seat.replicas()));
-        ClusterMap map = new ClusterMap(
-                cluster, 1, origin == null ? seats.size() : origin.directoryKernels(), founding.nodes, seats);
+        ClusterMap map = new ClusterMap(cluster, 1, origin == null ? seats.size() : origin.directoryKernels(), founding.nodes, seats, origin == null ? List.of() : origin.heirs());
         List<Token> tokens = List.of(new Token(ADMIN, adminTokenDigest, Grant.everything(ADMIN)));
         int restored = origin == null ? 0 : seats.size();
         long fingerprint = fingerprint(new Charter(0, layout, map, keepers, firstMembers, tokens, restored), origin);
@@ -116,6 +115,10 @@ public final class Founding {
         Map<String, Integer> dealt = new HashMap<>();
         List<Seat> seats = new ArrayList<>();
         for (String region : kernelRegions) {
+            if (Origin.isAbandoned(region)) {
+                seats.add(new Seat(seats.size(), "", List.of(), List.of()));
+                continue;
+            }
             if (!regions.contains(region)) {
                 throw new IllegalArgumentException(
                         "the backup has kernels in the region " + Labels.printable(region) + ", and no node is there");
@@ -127,7 +130,7 @@ public final class Founding {
                 replicas.add(
                         switch (layout.placement()) {
                             case REGION -> around(membersOf(region), rank + step);
-                            case SPREAD -> around(membersOf(around(regions, regionRank + step)), rank);
+                            case SPREAD, SPREADING -> around(membersOf(around(regions, regionRank + step)), rank);
                         });
             }
             seats.add(new Seat(seats.size(), region, replicas, List.of()));

@@ -1,5 +1,6 @@
 package dev.vatline.node.charter;
 
+import java.util.stream.IntStream;
 import dev.vatline.base.Names;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
@@ -14,16 +15,28 @@ import org.jspecify.annotations.Nullable;
  * The backup that a cluster is founded from, and the kernels that it must therefore have. Its text, such as {@code
  * 5f3a09c2d1e84b67 6 eu*3 us*3 eu*1}, is the setting {@code cluster.restored}.
  *
- * @param regions of each kernel, by its number
+ * @param regions of each kernel, by its number. An abandoned one has {@code @} and its heir's number instead.
  */
 public record Origin(long backup, int directoryKernels, List<String> regions) {
     private static final Pattern RUN = Pattern.compile("([^*]+)\\*([1-9][0-9]{0,4})");
 
+    private static final Pattern HEIR = Pattern.compile("@(0|[1-9][0-9]{0,4})");
+
     public static Origin of(long backup, ClusterMap map) {
-        return new Origin(
-                backup,
-                map.directoryKernels(),
-                map.kernels().stream().map(ClusterMap.Seat::region).toList());
+        List<String> regions = new ArrayList<>(map.kernels().stream().map(ClusterMap.Seat::region).toList());
+        map.heirs().forEach(heir -> regions.set(heir.abandoned(), "@" + heir.kernel()));
+        return new Origin(backup, map.directoryKernels(), List.copyOf(regions));
+    }
+
+    static boolean isAbandoned(String region) {
+        return HEIR.matcher(region).matches();
+    }
+
+    List<ClusterMap.Heir> heirs() {
+        return IntStream.range(0, regions.size())
+                .filter(kernel -> isAbandoned(regions.get(kernel)))
+                .mapToObj(kernel -> new ClusterMap.Heir(kernel, Integer.parseInt(regions.get(kernel).substring(1)), true))
+                .toList();
     }
 
     /** Null if the text is not one that {@link #text} gives. */
@@ -41,9 +54,9 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
             regions.addAll(Collections.nCopies(Integer.parseInt(run.group(2)), run.group(1)));
         }
         int directoryKernels = Integer.parseInt(words[1]);
-        return directoryKernels > regions.size()
-                ? null
-                : new Origin(HexFormat.fromHexDigitsToLong(words[0]), directoryKernels, List.copyOf(regions));
+        Origin origin = new Origin(HexFormat.fromHexDigitsToLong(words[0]), directoryKernels, List.copyOf(regions));
+        boolean fits = directoryKernels <= regions.size() && origin.heirs().stream().allMatch(heir -> heir.kernel() < regions.size());
+        return fits ? origin : null;
     }
 
     public String text() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Who this node is, and the newest charter that it has. One loop changes it, and any thread may read it. */
 public final class Self implements Topology {
-    private record Known(Charter charter, int id, List<String> regions, Map<String, Token> tokensByDigest) {}
+    private record Known(Charter charter, int id, List<String> regions, List<Integer> shardKernels, Map<String, Token> tokensByDigest) {}
 
     private final String name;
     private volatile Known known;
@@ -90,6 +90,17 @@ public final class Self implements Topology {
         return known.regions;
     }
 
+    @Override
+    public int kernelOfShard(int shard) {
+        return known.shardKernels.get(shard);
+    }
+
+    @Override
+    public boolean isAbandoned(int kernel) {
+        List<Seat> kernels = map().kernels();
+        return kernel < kernels.size() && kernels.get(kernel).isAbandoned();
+    }
+
     public void adopt(Charter charter) {
         known = know(name, charter);
         checkRegion();
@@ -101,6 +112,7 @@ public final class Self implements Topology {
                 charter,
                 member == null ? ClusterMap.NOBODY : member.id(),
                 charter.map().kernels().stream().map(Seat::region).toList(),
+ charter.map().shardKernels(false),
                 charter.tokens().stream()
                         .collect(Collectors.toMap(Token::digest, token -> token, (first, _) -> first)));
     }

@@ -174,7 +174,7 @@ public final class ConfigFile {
         String name = cluster.label("name");
         Layout layout = new Layout(
                 cluster.number("replicas", 3, 1, 3),
-                cluster.choice("placement", Placement.REGION),
+                cluster.choice("placement", Placement.CHOICES),
                 cluster.number("kernels_per_node", 1, 1, Layout.MAX_KERNELS_PER_NODE));
         if (layout.replicas() == 2) {
             throw cluster.mistake("replicas", "must be 1 or 3: two replicas stop when either does");
@@ -189,6 +189,14 @@ public final class ConfigFile {
             throw cluster.mistake("restored", "must be exactly what `vatline restore --check` prints for the backup");
         }
         List<Founder> founders = founders(cluster);
+        if (!cluster.has("placement") && founders.stream().map(Founder::region).distinct().count() > 1) {
+            throw cluster.mistake(
+                    "placement",
+                    ("must be given, since the nodes are in several regions.%n  With \"region\", %s.%n  With \"spread\", %s."
+                                    + " It needs three regions.%n  A cluster that has already run without this setting has"
+                                    + " \"region\": add that line, and use `vatline placement` to change it")
+                            .formatted(Placement.REGION.terms(), Placement.SPREAD.terms()));
+        }
         try {
             return Founding.charter(name, layout, digest, founders, origin);
         } catch (IllegalArgumentException e) {

@@ -140,12 +140,13 @@ final class Section {
         return number << (10 * (1 + "KMGT".indexOf(parts.group(2).toUpperCase(Locale.ROOT))));
     }
 
-    <E extends Enum<E>> E choice(String key, E absent) {
-        if (!has(key)) {
-            return absent;
-        }
+    /** The first of the choices is the default. */
+ <E extends Enum<E>> E choice(String key, List<E> choices) {
+ if (!has(key)) {
+ return choices.getFirst();
+}
         List<String> names = new ArrayList<>();
-        for (E constant : absent.getDeclaringClass().getEnumConstants()) {
+        for (E constant : choices) {
             if (constant.name().equalsIgnoreCase(text(key).strip())) {
                 return constant;
             }

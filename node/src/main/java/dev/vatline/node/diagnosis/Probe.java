@@ -80,7 +80,7 @@ public final class Probe {
     }
 
     List<Integer> kernels() {
-        return reports.map().kernels().stream().map(ClusterMap.Seat::kernel).toList();
+        return reports.map().liveKernels().stream().map(ClusterMap.Seat::kernel).toList();
     }
 
     boolean isSilent(int kernel) {

@@ -1,5 +1,13 @@
 package dev.vatline.node.map;
 
+import dev.vatline.platform.wire.ClusterMap.Heir;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.Comparator;
+import java.util.stream.Collectors;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Amendment;
@@ -42,6 +50,9 @@ final class Amender {
                 amender.replace(amender.existing(replace.dead()), replace.name(), replace.address());
             case Amendment.Issue(Token token) -> amender.issue(token);
             case Amendment.Revoke(String name) -> amender.revoke(name);
+ case Amendment.Abandon(List<Integer> kernels) -> amender.abandon(kernels);
+ case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
+ case Amendment.Place(Placement placement) -> amender.place(placement);
         }
         return amender.draft.finish();
     }
@@ -114,6 +125,73 @@ final class Amender {
             }
         }
         return held;
+    }
+
+    private void abandon(List<Integer> kernels) throws Objection {
+        List<Seat> lost = new ArrayList<>();
+        for (int kernel : new TreeSet<>(kernels)) {
+            if (kernel >= draft.kernels().size()) {
+                throw new Objection("there is no kernel " + kernel);
+            }
+            Seat seat = draft.kernels().get(kernel);
+            if (Planner.canChange(seat, roll)) {
+                throw new Objection(
+                        "kernel %d is not lost: most of its replicas were heard from moments ago".formatted(kernel));
+            }
+            if (!seat.isAbandoned()) {
+                lost.add(seat);
+                draft.put(new Seat(kernel, seat.region(), List.of(), List.of()));
+            }
+        }
+        List<Seat> survivors = draft.liveKernels();
+        List<Integer> silent = survivors.stream().filter(seat -> !Planner.canChange(seat, roll)).map(Seat::kernel).toList();
+        if (survivors.isEmpty()) {
+            throw new Objection("no kernel would be left: restore a backup");
+        }
+        if (!silent.isEmpty()) {
+            throw new Objection("every other kernel must take part, and these are down too: " + silent);
+        }
+        for (Seat seat : lost) {
+            draft.heirs.add(new Heir(seat.kernel(), survivors.get(draft.heirs.size() % survivors.size()).kernel(), false));
+            seat.holders().stream()
+                    .map(draft.nodes::get)
+                    .filter(node -> node.standing() == Standing.ACTIVE && !roll.isPresent(node.id()))
+                    .forEach(node -> draft.put(node.with(Standing.DRAINING)));
+        }
+        draft.heirs.sort(Comparator.comparingInt(Heir::abandoned));
+    }
+
+    /** A kernel that was abandoned during the repairs may have taken some of them with it. */
+    private void repaired(List<Integer> kernels) throws Objection {
+        if (draft.heirs.stream().anyMatch(heir -> !heir.isRepaired() && !kernels.contains(heir.abandoned()))) {
+            throw new Objection("more kernels have been abandoned meanwhile");
+        }
+        draft.heirs.replaceAll(heir -> new Heir(heir.abandoned(), heir.kernel(), true));
+    }
+
+    private void place(Placement placement) throws Objection {
+        Layout old = draft.layout;
+        boolean spreads = placement != Placement.REGION;
+        if (spreads == (old.placement() != Placement.REGION)) {
+            return;
+        }
+        if (old.replicas() == 1) {
+            throw new Objection("each kernel has one replica, so there is nothing to place");
+        }
+        Map<String, Long> running = draft.nodes.stream()
+                .filter(node -> node.standing() == Standing.ACTIVE && roll.isPresent(node.id()))
+                .collect(Collectors.groupingBy(Member::region, Collectors.counting()));
+        if (spreads && running.size() < old.replicas()) {
+            throw new Objection("replicas that are spread need running nodes in %d regions, and there are some in %d"
+                    .formatted(old.replicas(), running.size()));
+        }
+        for (Seat seat : draft.liveKernels()) { long nodes = running.getOrDefault(seat.region(), 0L);
+            if (!spreads && nodes < old.replicas()) {
+                throw new Objection("%d replicas need %d running nodes in each region, and %s has %d: add nodes there first"
+                        .formatted(old.replicas(), old.replicas(), seat.region(), nodes));
+            }
+        }
+        draft.layout = old.with(spreads ? Placement.SPREADING : Placement.REGION);
     }
 
     private void issue(Token token) throws Objection {

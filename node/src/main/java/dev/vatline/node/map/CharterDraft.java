@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Layout;
@@ -11,13 +12,14 @@ import java.util.List;
 
 /** The next version of a charter, while it is being edited. */
 final class CharterDraft {
-    final Layout layout;
+    Layout layout;
     final List<Member> nodes;
 
     /** The keepers' seat, and then each kernel's. */
     final List<Seat> seats;
 
     final List<Token> tokens;
+ final List<Heir> heirs;
 
     private final Charter base;
     private final List<List<Integer>> firstMembers;
@@ -28,6 +30,7 @@ final class CharterDraft {
         nodes = new ArrayList<>(base.map().nodes());
         seats = base.seats();
         tokens = new ArrayList<>(base.tokens());
+ heirs = new ArrayList<>(base.map().heirs());
         firstMembers = new ArrayList<>(base.firstMembers());
     }
 
@@ -43,6 +46,15 @@ final class CharterDraft {
         return seats.subList(1, seats.size());
     }
 
+    /** The keepers' seat, and those of the kernels that have not been abandoned. */
+    List<Seat> liveSeats() {
+        return seats.stream().filter(seat -> !seat.isAbandoned()).toList();
+    }
+
+    List<Seat> liveKernels() {
+        return kernels().stream().filter(seat -> !seat.isAbandoned()).toList();
+    }
+
     void addKernel(String region, List<Integer> replicas) {
         seats.add(new Seat(seats.size() - 1, region, replicas, List.of()));
         firstMembers.add(List.copyOf(replicas));
@@ -50,11 +62,11 @@ final class CharterDraft {
 
     /** The next version, or the very charter that this began from if nothing differs. */
     Charter finish() {
-        if (nodes.equals(base.map().nodes()) && seats.equals(base.seats()) && tokens.equals(base.tokens())) {
+        if (nodes.equals(base.map().nodes()) && seats.equals(base.seats()) && tokens.equals(base.tokens()) && heirs.equals(base.map().heirs()) && layout.equals(base.layout())) {
             return base;
         }
         ClusterMap old = base.map();
-        ClusterMap map = new ClusterMap(old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels());
+        ClusterMap map = new ClusterMap(old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs);
         return new Charter(
                 base.fingerprint(), layout, map, seats.getFirst(), firstMembers, tokens, base.restoredKernels());
     }

@@ -22,7 +22,7 @@ import java.util.Optional;
 
 /**
  * Takes a charter one step toward what it should be: no replica on a dead or draining node, kernels for new nodes, and an
- * even spread of load and then of replicas. A replica only ever moves within its region, so what a placement survives never changes.
+ * even spread of load and then of replicas. A replica leaves its region only as {@link Crossings} says.
  *
  * <p>A wrong guess about who is dead costs copying and nothing else: each group changes its own members through its log.
  */
@@ -55,15 +55,16 @@ final class Planner {
                         .add(node.id());
             }
         }
-        draft.seats.forEach(seat -> count(seat, 1));
-        loads = new LoadTable(usableByRegion, draft.seats, measurements, rests.resting(roll.nowMillis()));
+        draft.liveSeats().forEach(seat -> count(seat, 1));
+        loads = new LoadTable(usableByRegion, draft.liveSeats(), measurements, rests.resting(roll.nowMillis()));
     }
 
     /** Returns what it moved. */
     static List<Decision> step(CharterDraft draft, CheckIns roll, Measurements measurements, Rests rests) {
         Planner planner = new Planner(draft, roll, measurements, rests);
         planner.evacuate();
-        for (Decision decision : Balancer.decide(planner.loads, draft.seats, roll.isCalm())) {
+ planner.cross();
+        for (Decision decision : Balancer.decide(planner.loads, draft.liveSeats(), roll.isCalm())) {
             planner.enter(decision);
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
         }
@@ -84,8 +85,7 @@ final class Planner {
     }
 
     private void evacuate() {
-        for (Seat seat : List.copyOf(draft.seats)) {
-            Optional<Integer> unfit = seat.replicas().stream()
+        for (Seat seat : draft.liveSeats()) { Optional<Integer> unfit = seat.replicas().stream()
                     .filter(node -> roll.isDead(node) || draft.nodes.get(node).standing() != Standing.ACTIVE)
                     .min(Comparator.comparing(roll::isPresent));
             // A move that is under way is overtaken only when one of its nodes is gone, or it would never end.
@@ -104,10 +104,24 @@ final class Planner {
         }
     }
 
+    private void cross() {
+        Crossings crossings = new Crossings(draft, List.copyOf(usableByRegion.keySet()));
+        for (Seat seat : draft.liveSeats()) {
+            if (seat.leaving().isEmpty() && canChange(seat, roll)) {
+                crossings.next(seat, isSteady(seat)).ifPresent(crossing -> crossing.regions().stream()
+                        .flatMap(region -> emptiest(region, seat.holders()).stream())
+                        .findFirst()
+                        .filter(to -> arrivingAt[to] < MAX_ARRIVING)
+                        .ifPresent(to -> make(new Shift(seat, crossing.from(), to), crossing.reason())));
+            }
+        }
+        crossings.finishSpreading();
+    }
+
     private void addKernels(String region) {
         List<Integer> usable = usable(region);
         long wanted = (long) usable.size() * draft.layout.kernelsPerNode();
-        long existing = draft.kernels().stream()
+        long existing = draft.liveKernels().stream()
                 .filter(seat -> seat.region().equals(region))
                 .count();
         for (long i = existing; i < wanted && draft.kernels().size() < Names.MAX_KERNELS; i++) {
@@ -128,7 +142,7 @@ final class Planner {
         int followers = draft.layout.replicas() - 1;
         return switch (draft.layout.placement()) {
             case REGION -> Collections.nCopies(followers, region);
-            case SPREAD ->
+            case SPREAD, SPREADING ->
                 usableByRegion.keySet().stream()
                         .filter(other -> !other.equals(region))
                         .limit(followers)
@@ -158,8 +172,7 @@ final class Planner {
         int from = Collections.max(usable(region), Comparator.comparingInt(node -> ledBy[node]));
         int to = Collections.min(usable(region), fewest(ledBy));
         if (ledBy[from] - ledBy[to] >= 2 && usable(region).stream().allMatch(node -> arrivingAt[node] == 0)) {
-            draft.kernels().stream()
-                    .filter(seat -> seat.replicas().getFirst() == from
+            draft.liveKernels().stream().filter(seat -> seat.replicas().getFirst() == from
                             && !seat.replicas().contains(to))
                     .map(seat -> new Shift(seat, from, to))
                     .filter(this::mayEven)
@@ -169,7 +182,7 @@ final class Planner {
     }
 
     private void swapLeaders() {
-        for (Seat seat : List.copyOf(draft.kernels())) {
+        for (Seat seat : draft.liveKernels()) {
             int leader = seat.replicas().getFirst();
             seat.replicas().stream()
                     .filter(node ->

@@ -132,6 +132,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         replica.setRemoved(removed);
         replica.setPreferredLeader(seat.replicas().getFirst());
         replica.setMayFound(mayFound);
+ tellOfAbandoned();
     }
 
     /** Returns false for a question, and for a link's packet while no kernel runs here. Those are owed the leader's name. */
@@ -293,6 +294,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
                 problem = AWAITS_TIME;
             } else {
                 driver = leaders.startKernel(group, granted, loop, this, recorders.get());
+ tellOfAbandoned();
             }
         } catch (RuntimeException | AssertionError e) {
             failed(e);
@@ -367,6 +369,13 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
                 replica.handOver(() -> reopen.accept(this));
             }
         });
+    }
+
+    private void tellOfAbandoned() {
+        List<ClusterMap.Heir> heirs = node.map().heirs();
+        if (driver != null && !heirs.isEmpty()) {
+            driver.tell(kernel -> heirs.forEach(heir -> kernel.abandon(heir.abandoned())));
+        }
     }
 
     private void warnIfAhead() {

@@ -115,13 +115,13 @@ public final class Replicas {
         }
     }
 
-    /** Deletes the files of a replica that has moved away. */
-    public void discard(int group) {
+    /** Deletes the files of a replica that has moved away. Those of an abandoned kernel may be all that is left of it. */
+ public void discard(int group) {
+ Seat seat = self.charter().seat(group);
         if (!isStopping
                 && self.id() != ClusterMap.NOBODY
-                && self.charter().seat(group) != null
-                && !isOurs(self.charter().seat(group))
-                && !hosts.containsKey(group)
+                && seat != null && !seat.isAbandoned()
+                && !isOurs(seat) && !hosts.containsKey(group)
                 && !closing.contains(group)) {
             retire(opener.open(group, this::reopen), ReplicaHost::destroy);
         }

@@ -98,6 +98,16 @@ class ConfigFileTest {
                 .isNotEqualTo(fingerprint);
     }
 
+    @Test
+    void aClusterOfSeveralRegionsMustNameItsPlacementAndKeepsItsIdentity() throws IOException {
+        String unnamed = SAMPLE.replace("\"eu-3\", region = \"eu\"", "\"eu-3\", region = \"us\"").replace("replicas = 3", "replicas = 1");
+
+        assertThatThrownBy(() -> read(unnamed))
+                .hasMessageContainingAll("cluster.placement must be given", "lost with its region", "a trip to another region");
+        assertThat(read(SAMPLE.replace("replicas = 3", "placement = 'Region'")).founding().fingerprint())
+                .isEqualTo(read(SAMPLE).founding().fingerprint());
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '~', textBlock = """
             replicas = 3       | replica = 3             | :11: cluster.replica is not a setting
@@ -109,7 +119,8 @@ class ConfigFileTest {
             10.0.0.3:7400      | 10.0.0.3                | :16: cluster.nodes.address must be "host:port"
             10.0.0.3:7400      | 10.0.0.1:7400           | :16: cluster.nodes.address is that of an earlier node
             "eu-3", region = "eu", | "eu-3",             | :16: cluster.nodes.region is missing
-            "eu-3", region = "eu"  | "eu-3", region = "us" | 3 replicas need 3 nodes in each region
+            { name = "eu-3"    | #                       | 3 replicas need 3 nodes in each region
+            replicas = 3       | placement = "spreading" | :11: cluster.placement must be "region" or "spread"
             "5m"               | 300                     | :20: tuning.dead_after must be a time in quotes
             key = "some.pem"   | key = "other.pem"       | :7: tls.key names
             key = "some.pem"   | ~~                      | :4: tls.key is missing

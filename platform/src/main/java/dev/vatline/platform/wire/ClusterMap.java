@@ -1,5 +1,8 @@
 package dev.vatline.platform.wire;
 
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.HashMap;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
@@ -16,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param directoryKernels kernels below this number existed when the cluster was founded. It never changes, so names
  *     can be hashed over them.
  * @param nodes by number. A node that has left keeps its entry, and no number is used twice.
- * @param kernels by number. A kernel never goes away, and never changes its region.
+ * @param kernels by number. A kernel keeps its entry, and never changes its region.
+ * @param heirs one for each abandoned kernel, in their order
  */
-public record ClusterMap(String cluster, long version, int directoryKernels, List<Member> nodes, List<Seat> kernels) {
+public record ClusterMap(String cluster, long version, int directoryKernels, List<Member> nodes, List<Seat> kernels, List<Heir> heirs) {
     /** In place of a node's number. */
     public static final int NOBODY = -1;
 
@@ -54,13 +58,17 @@ public record ClusterMap(String cluster, long version, int directoryKernels, Lis
     /**
      * Where one kernel lives.
      *
-     * @param replicas the nodes that should hold it. The first leads whenever it can.
+     * @param replicas the nodes that should hold it. The first leads whenever it can. An abandoned kernel has none.
      * @param leaving nodes that hold it until the replicas that replace them have caught up
      */
     public record Seat(int kernel, String region, List<Integer> replicas, List<Integer> leaving) {
         public Seat {
             replicas = List.copyOf(replicas);
             leaving = List.copyOf(leaving);
+        }
+
+        public boolean isAbandoned() {
+            return replicas.isEmpty();
         }
 
         /** Every node that may be leading it, the likeliest first. */
@@ -80,9 +88,55 @@ public record ClusterMap(String cluster, long version, int directoryKernels, Lis
         }
     }
 
+    /**
+     * The kernel that gets an abandoned one's part of the directory.
+     *
+     * @param isRepaired whether it has that part by now, and nothing waits for the abandoned kernel any more
+     */
+    public record Heir(int abandoned, int kernel, boolean isRepaired) {}
+
     public ClusterMap {
         nodes = List.copyOf(nodes);
         kernels = List.copyOf(kernels);
+        heirs = List.copyOf(heirs);
+    }
+
+    /** With no abandoned kernel. */
+    public ClusterMap(String cluster, long version, int directoryKernels, List<Member> nodes, List<Seat> kernels) {
+        this(cluster, version, directoryKernels, nodes, kernels, List.of());
+    }
+
+    /** The kernels that have not been abandoned. */
+    public List<Seat> liveKernels() {
+        return heirs.isEmpty() ? kernels : kernels.stream().filter(seat -> !seat.isAbandoned()).toList();
+    }
+
+    /** The kernels that cannot go on without a region, since it has most of their replicas. */
+    public List<Integer> kernelsLostWith(String region) {
+        return liveKernels().stream()
+                .filter(seat -> 2 * seat.holders().stream().filter(id -> !node(id).region.equals(region)).count() <= seat.replicas().size())
+                .map(Seat::kernel)
+                .toList();
+    }
+
+    /** The kernels that have been abandoned, and not yet repaired. */
+    public List<Integer> unrepaired() {
+        return heirs.stream().filter(heir -> !heir.isRepaired).map(Heir::abandoned).toList();
+    }
+
+    /** The kernel that has each shard of the directory: now, or once every abandoned kernel has been repaired. */
+    public List<Integer> shardKernels(boolean isAfterRepairs) {
+        Map<Integer, Integer> next = new HashMap<>();
+        heirs.stream().filter(heir -> heir.isRepaired || isAfterRepairs).forEach(heir -> next.put(heir.abandoned, heir.kernel));
+        List<Integer> shards = new ArrayList<>();
+        for (int shard = 0; shard < directoryKernels; shard++) {
+            int kernel = shard;
+            for (int steps = 0; steps < next.size() && next.containsKey(kernel); steps++) {
+                kernel = next.get(kernel);
+            }
+            shards.add(kernel);
+        }
+        return List.copyOf(shards);
     }
 
     public Member node(int id) {
@@ -105,16 +159,24 @@ public record ClusterMap(String cluster, long version, int directoryKernels, Lis
 
     /** The regions that have kernels, in the order of their first kernel. */
     public List<String> regions() {
-        return kernels.stream().map(Seat::region).distinct().toList();
+        return liveKernels().stream().map(Seat::region).distinct().toList();
     }
 
     public void write(Encoder out) {
         out.text(cluster).number(version).number(directoryKernels);
         out.list(nodes, Member::write).list(kernels, Seat::write);
+ heirs.forEach(heir -> out.number(heir.kernel).flag(heir.isRepaired));
     }
 
     public static ClusterMap read(Decoder in) {
-        ClusterMap map = new ClusterMap(in.text(), in.number(), in.count(), in.list(Member::read), in.list(Seat::read));
+        ClusterMap seats = new ClusterMap(in.text(), in.number(), in.count(), in.list(Member::read), in.list(Seat::read));
+        List<Heir> heirs = new ArrayList<>();
+        for (Seat seat : seats.kernels) {
+            if (seat.isAbandoned()) {
+                heirs.add(new Heir(seat.kernel, in.below(seats.kernels.size()), in.flag()));
+            }
+        }
+        ClusterMap map = new ClusterMap(seats.cluster, seats.version, seats.directoryKernels, seats.nodes, seats.kernels, heirs);
         for (int id = 0; id < map.nodes.size(); id++) {
             if (map.node(id).id != id) {
                 throw new MalformedException("the map's nodes are out of order");
@@ -123,7 +185,7 @@ public record ClusterMap(String cluster, long version, int directoryKernels, Lis
         for (int id = 0; id < map.kernels.size(); id++) {
             Seat seat = map.kernel(id);
             if (seat.kernel != id
-                    || seat.replicas.isEmpty()
+                    
                     || seat.holders().stream().anyMatch(node -> node >= map.nodes.size())) {
                 throw new MalformedException("the map's entry for kernel " + id + " is not valid");
             }

@@ -71,6 +71,22 @@ public interface Host extends FrontDesk {
     /** At the program's shard: sends its present state to one kernel. */
     Promise<Void> push(String program, int kernel, boolean withJars);
 
+    /** At every kernel. This and the next three are parts of {@link #relist}. */
+    Promise<List<String>> relistOwn(List<Integer> heirs);
+
+    Promise<List<String>> relistVats(List<Integer> heirs, long afterId);
+
+    Promise<List<String>> relistProgram(String program, int heir);
+
+    Promise<List<String>> unlistLost(String from);
+
+    /** At the heir of the name's shard, as are the next two. */
+    Promise<List<String>> inheritVat(String name, Remote root, String program, String className);
+
+    Promise<List<String>> inheritSession(String holder, String name, int kernel);
+
+    Promise<List<String>> inheritProgram(String program, int kernel, Installation installation, byte[] jar);
+
     /** At a kernel that runs the program. */
     Promise<Void> install(
             String program,

@@ -27,12 +27,15 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
 
     /** The host that has a name's row. */
     Host shardOf(String name) {
-        return at(Math.floorMod(hash(name), topology.shards()));
+        return at(topology.kernelOfShard(shardNumber(name)));
+    }
+
+    int shardNumber(String name) {
+        return Math.floorMod(hash(name), topology.shards());
     }
 
     <T> List<T> askEveryShard(Function<Host, T> question) {
-        return IntStream.range(0, topology.shards())
-                .mapToObj(this::at)
+        return IntStream.range(0, topology.shards()).map(topology::kernelOfShard).distinct().mapToObj(this::at)
                 .map(question)
                 .toList();
     }
@@ -45,18 +48,25 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
             if (kernel < 0 || kernel >= regions.size()) {
                 throw new Refusals.NoSuchPlace("there is no kernel " + kernel + ": there are " + regions.size());
             }
+            if (topology.isAbandoned(kernel)) {
+                throw new Refusals.NoSuchPlace("kernel " + kernel + " has been abandoned");
+            }
             return at(kernel);
         }
-        int[] candidates = IntStream.range(0, regions.size())
+        int[] candidates = liveKernels()
                 .filter(kernel ->
                         order.region().map(regions.get(kernel)::equals).orElse(true))
                 .toArray();
         if (candidates.length == 0) {
             throw new Refusals.NoSuchPlace("there is no region "
-                    + Values.quote(order.region().orElse("")) + ": there are " + new TreeSet<>(regions));
+                    + Values.quote(order.region().orElse("")) + ": there are " + new TreeSet<>(liveKernels().mapToObj(this::regionOf).toList()));
         }
         // With no region and no growth this is the name's shard, so a lookup adds no hop.
         return at(candidates[Math.floorMod(hash(order.name()), candidates.length)]);
+    }
+
+    IntStream liveKernels() {
+        return IntStream.range(0, topology.regions().size()).filter(kernel -> !topology.isAbandoned(kernel));
     }
 
     /** Empty for a kernel that is too new for this node's map. */

@@ -23,6 +23,8 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
 
     abstract Hosts hosts();
 
+ abstract Relisting relisting();
+
     abstract Reach reachOf(String caller);
 
     @Override
@@ -137,6 +139,20 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         requireAdministrator("list programs");
         var parts = hosts().askEveryShard(Host::listProgramsOfShard);
         return after(parts).mergePrograms(parts);
+    }
+
+    @Override
+    public Promise<List<String>> relist(List<Integer> heirs) {
+        requireAdministrator("abandon kernels");
+        if (heirs.size() != hosts().topology().shards()) {
+            throw new Refusal("the directory has " + hosts().topology().shards() + " shards, not " + heirs.size());
+        }
+        return relisting().everywhere(heirs);
+    }
+
+    @Override
+    public Promise<List<String>> joinNotes(List<Promise<List<String>>> parts) {
+        return Relisting.joined(parts);
     }
 
     @Override

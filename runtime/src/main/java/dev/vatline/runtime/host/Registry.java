@@ -1,5 +1,6 @@
 package dev.vatline.runtime.host;
 
+import java.util.TreeSet;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 record Registry(
         Table<String, Registration> programs,
         Table<String, Schema> schemas,
+ Table<String, Set<String>> inheritedDoubts,
         Table<String, byte[]> jars,
         ProgramCache cache,
         Hosts hosts,
@@ -136,6 +138,32 @@ record Registry(
         return push(name, kernel, true);
     }
 
+    /**
+     * Registers a program whose shard was lost, from a kernel that runs it. Its earlier versions are lost. If kernels
+     * differ, a change was under way, and the version that none of them has staged is the older.
+     */
+    List<String> inherit(String name, int kernel, Installation installation, byte[] jar) {
+        String digest = installation.current();
+        Registration before = programs.get(name);
+        Registration at = before != null ? before : new Registration(List.of(), 0, 0, 0, false, List.of(), installation.reach());
+        List<String> digests = at.digests();
+        int current = at.current();
+        if (!digests.contains(digest)) {
+            Schema schema = Schema.of(cache.get(digest, () -> jar).durableTypes());
+            schemas.put(name, before == null ? schema : new Upgrade(saved(name, at), schema).merged());
+            jars.put(digest, jar);
+            digests = append(digests, digest);
+            boolean isOlder = before != null && installation.staged().equals(Optional.of(at.digest(current)));
+            current = isOlder ? current : digests.size();
+        }
+        installation.doubtful().ifPresent(names -> inheritedDoubts.put(name, union(names, inheritedDoubts.getOrDefault(name, Set.of()))));
+        List<Integer> kernels = at.kernels().contains(kernel) ? at.kernels() : append(at.kernels(), kernel);
+        programs.put(name, new Registration(digests, current, at.previous(), at.staged(), at.changing(), kernels, at.reach()));
+        return installation.staged().isEmpty()
+                ? List.of()
+                : List.of("a change to the program " + name + " was under way: repeat it");
+    }
+
     List<ProgramInfo> list() {
         return programs.read(programs.all(), MOST_PROGRAMS_LISTED).rows().stream()
                 .map(row -> info(row.key()).get())
@@ -154,8 +182,7 @@ record Registry(
     /** Each push is a turn of its own, so that no turn holds a jar for every kernel. */
     private List<Promise<Void>> pushToAll(String name, Registration at, boolean withJars) {
         Host self = hosts.at(hosts.ownKernel());
-        return at.kernels().stream()
-                .map(kernel -> self.push(name, kernel, withJars))
+        return liveKernels(at).map(kernel -> self.push(name, kernel, withJars))
                 .toList();
     }
 
@@ -175,7 +202,19 @@ record Registry(
         Schema saved = Objects.requireNonNull(schemas.get(name));
         boolean runsOnlyNewest =
                 at.current() == at.digests().size() && (at.staged() == 0 || at.staged() == at.current());
+        Set<String> inherited = inheritedDoubts.get(name);
+        if (inherited != null) {
+ return Optional.of(union(inherited, saved.componentNames()));
+        }
         return runsOnlyNewest && !saved.hasRemovedComponents() ? Optional.empty() : Optional.of(saved.componentNames());
+    }
+
+    private Stream<Integer> liveKernels(Registration at) {
+        return at.kernels().stream().filter(kernel -> !hosts.topology().isAbandoned(kernel));
+    }
+
+    private static Set<String> union(Set<String> some, Set<String> others) {
+        return Stream.concat(some.stream(), others.stream()).collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** All that the program's versions could have saved. */
@@ -201,7 +240,7 @@ record Registry(
                 at.current(),
                 at.digests().size(),
                 at.digest(at.current()),
-                at.kernels().size(),
+                (int) liveKernels(at).count(),
                 at.changing(),
                 at.reach()));
     }

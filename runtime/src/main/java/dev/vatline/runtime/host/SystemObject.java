@@ -44,7 +44,8 @@ public final class SystemObject extends Reception {
     private final Table<Long, UnusedTicket> tickets = table();
     private final Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
 
-    private transient Hosts hosts;
+    private final Table<String, Set<String>> inheritedDoubts = table();
+private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
 
     /** The runtime restores a host from nothing, and never constructs one. */
@@ -68,6 +69,8 @@ public final class SystemObject extends Reception {
                 throw new Refusals.NotAllowed(holder + " has used too many session names: reuse one");
             }
             sessionsByHolder.put(holder, held + 1);
+            sessions.put(session, kernel);
+        } else if (hosts.topology().isAbandoned(sessions.getOrDefault(session, kernel))) {
             sessions.put(session, kernel);
         }
         return Promise.of(sessions.getOrDefault(session, kernel));
@@ -311,6 +314,52 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Promise<List<String>> relistOwn(List<Integer> heirs) {
+        requireHost();
+        return relisting().own(heirs);
+    }
+
+    @Override
+    public Promise<List<String>> relistVats(List<Integer> heirs, long afterId) {
+        requireHost();
+        return relisting().vats(heirs, afterId);
+    }
+
+    @Override
+    public Promise<List<String>> relistProgram(String program, int heir) {
+        requireHost();
+        return relisting().program(program, heir);
+    }
+
+    @Override
+    public Promise<List<String>> unlistLost(String from) {
+        requireHost();
+        return relisting().unlistLost(from);
+    }
+
+    @Override
+    public Promise<List<String>> inheritVat(String name, Remote root, String program, String className) {
+        requireHost();
+        return relisting().inheritVat(name, new Shard.Listing(root, program, className));
+    }
+
+    @Override
+    public Promise<List<String>> inheritSession(String holder, String name, int kernel) {
+        var _ = holdSession(holder, name, kernel);
+        return Promise.of(List.of());
+    }
+
+    @Override
+    public Promise<List<String>> inheritProgram(String program, int kernel, Installation installation, byte[] jar) {
+        return Promise.of(registry().inherit(program, kernel, installation, jar));
+    }
+
+    @Override
+    Relisting relisting() {
+        return new Relisting(vats, installed, jars, hosts, this::waitFor);
+    }
+
+    @Override
     Hosts hosts() {
         return hosts;
     }
@@ -333,7 +382,7 @@ public final class SystemObject extends Reception {
 
     private Registry registry() {
         requireHost();
-        return new Registry(programs, schemas, jars, kernelPrograms.cache(), hosts, this::waitFor);
+        return new Registry(programs, schemas, inheritedDoubts, jars, kernelPrograms.cache(), hosts, this::waitFor);
     }
 
     private Loading loading() {

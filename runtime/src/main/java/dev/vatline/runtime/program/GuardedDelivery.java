@@ -60,6 +60,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public List<Resident> residents(long afterId, int limit) {
+        return read(() -> kernel.residents(afterId, limit));
+    }
+
+    @Override
     public List<SavedRow> rows(byte[] from, byte[] to, int limit, boolean descending) {
         requireHeadroom();
         return read(() -> kernel.rows(from, to, limit, descending));

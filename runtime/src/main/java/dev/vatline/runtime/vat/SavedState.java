@@ -31,6 +31,15 @@ public final class SavedState {
         });
     }
 
+    /** The name under which a saved object's class was saved. */
+    public static String className(Value state) {
+        return ValueReader.read(state, null, in -> {
+            in.startList();
+            in.nextValue(Scalar.INT);
+            return in.nextName();
+        });
+    }
+
     static Value write(LiveObject object, Code code, TurnScope scope) {
         return ValueWriter.write(scope, out -> {
             writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), out);

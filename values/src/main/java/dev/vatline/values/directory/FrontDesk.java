@@ -78,4 +78,12 @@ public interface FrontDesk extends Remote {
     Promise<ProgramInfo> rollBack(String program, Optional<Integer> version);
 
     Promise<List<ProgramInfo>> programs();
+
+    /**
+     * Has every kernel give the names of its vats, sessions and programs to the heirs of abandoned shards. Its result is
+     * what an operator must be told.
+     *
+     * @param heirs for each shard, the kernel that it goes to, or a negative number if it stays
+     */
+    Promise<List<String>> relist(List<Integer> heirs);
 }

@@ -1,0 +1,135 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.api.Failure;
+import dev.vatline.cli.ClusterOptions;
+import dev.vatline.client.Client;
+import dev.vatline.client.ClientOptions;
+import dev.vatline.kernel.order.Survey;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.backup.BackupException;
+import dev.vatline.node.backup.Salvage;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.node.diagnosis.Words;
+import dev.vatline.platform.wire.ClusterMap;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+/** {@code vatline abandon}. */
+@Command(
+        name = "abandon",
+        description = {
+            "Give up kernels that are lost for good, with their vats, so that the rest of the cluster no longer waits for them.",
+            "",
+            "This cannot be undone: if they turn out to be alive, they are never heard again. Every other kernel must be"
+                    + " serving, and goes on doing so. If the command stops early, run it again."
+        })
+public final class AbandonCommand implements Callable<Integer> {
+    @Option(names = "--lost", paramLabel = "REGION", description = "The kernels that have most of their replicas in this region.")
+    private @Nullable String region;
+
+    @Option(names = "--kernel", paramLabel = "NUMBER", split = ",", description = "These kernels.")
+    private List<Integer> kernels = List.of();
+
+    @Option(names = "--yes", description = "Do it. Without this, the command only says what would be given up.")
+    private boolean isSure;
+
+    @Option(
+            names = "--renew",
+            description = "Also renew every stranded reference. Later calls on it then run, though earlier ones were lost.")
+    private boolean renews;
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        try (Operator operator = new Operator(cluster)) {
+            ClusterMap map = operator.charter().map();
+            List<Integer> lost = choose(map);
+            if (!lost.isEmpty() && !isSure) {
+                System.out.printf(
+                        "This would give up %s for good, with all their vats and sessions: %s.%nAdd --yes to do it.%n",
+                        Words.count(lost.size(), "kernel"), lost);
+                return ExitCode.USAGE;
+            }
+            if (!lost.isEmpty()) {
+                operator.amend(new Amendment.Abandon(lost));
+                System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
+            }
+            print(salvage(operator));
+        }
+        return 0;
+    }
+
+    private List<Integer> choose(ClusterMap map) {
+        Set<Integer> lost = new TreeSet<>(kernels);
+        if (lost.stream().anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
+            throw new IllegalArgumentException("the kernels are numbered from 0 to " + (map.kernels().size() - 1));
+        }
+        if (region != null) {
+            if (map.nodes().stream().noneMatch(node -> node.region().equals(region))) {
+                throw new IllegalArgumentException(
+                        "there is no region " + Labels.printable(region) + ": the cluster has " + map.regions());
+            }
+            lost.addAll(map.kernelsLostWith(region));
+        }
+        lost.removeIf(kernel -> map.kernel(kernel).isAbandoned());
+        if (lost.isEmpty() && map.heirs().isEmpty()) {
+            throw new IllegalArgumentException(
+                    region == null
+                            ? "say what is lost, with --lost or --kernel"
+                            : "no kernel is lost with " + region + ", since each has most of its replicas elsewhere");
+        }
+        return List.copyOf(lost);
+    }
+
+    private Salvage.Report salvage(Operator operator) throws IOException {
+        try {
+            return new Salvage(operator.client(), new Tools(cluster.operatorOptions()), new SecureRandom().nextLong()).run(renews);
+        } catch (BackupException | Failure e) {
+            throw new IllegalStateException(
+                    "the repairs are not finished, so run `vatline abandon` again: " + Labels.printable(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private static void print(Salvage.Report report) {
+        System.out.printf("Nothing waits for the abandoned kernels now. Promises that were broken: %d.%n", report.brokenPromises());
+        report.notes().stream().distinct().forEach(note -> System.out.println("Note: " + Labels.printable(note) + "."));
+        if (report.strandedReferences() > 0) {
+            System.out.printf(
+                    "Stranded references: %d. Calls on them would follow something that was lost, so they are rejected until"
+                            + " the holder lets go or renews. `vatline abandon --renew` renews them all.%n",
+                    report.strandedReferences());
+        }
+    }
+
+    private record Tools(ClientOptions options) implements Salvage.Tools {
+        @Override
+        public AdminReply await(CompletableFuture<AdminReply> reply) {
+            return reply.join();
+        }
+
+        @Override
+        public List<String> relist(List<Integer> heirs) {
+            try (Client client = Client.connect(options.inRegion(null))) {
+                return client.await(client.frontDesk().relist(heirs));
+            }
+        }
+
+        @Override
+        public void repaired(Survey.Findings findings) {
+            long repairs = findings.repairs().values().stream().mapToLong(List::size).sum();
+            System.err.println("Surveyed the other kernels, and made " + Words.count(repairs, "repair") + ".");
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import org.jspecify.annotations.Nullable;
+/** {@code vatline placement}. */
+@Command(
+        name = "placement",
+        description = {
+            "Show where a running cluster keeps its kernels' replicas, or move them while it serves.",
+            "",
+            "Leave the configuration files as they are: they describe the cluster as it was founded."
+        })
+public final class PlacementCommand implements Callable<Integer> {
+    @Parameters(arity = "0..1", paramLabel = "PLACEMENT", description = "region or spread.")
+    private @Nullable String wanted;
+
+    @Mixin
+    private NodesCommand.Change change = new NodesCommand.Change();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (wanted == null) {
+            try (Operator operator = new Operator(change.cluster)) {
+                System.out.println(describe(operator.charter().layout()));
+            }
+            return 0;
+        }
+        Placement placement = Placement.CHOICES.stream()
+                .filter(choice -> choice.text().equalsIgnoreCase(wanted))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the placement must be region or spread"));
+        return change.make(
+                new Amendment.Place(placement),
+                reports -> reports.placement() == placement && new Health(reports).misplaced() == 0 && reports.map().kernels().stream().allMatch(seat -> seat.leaving().isEmpty()),
+                "The placement is " + placement.text() + ": " + placement.terms() + ".");
+    }
+
+    private static String describe(Layout layout) {
+        return layout.replicas() == 1
+                ? "Each kernel has one replica, and is lost with its node's disk."
+                : "The placement is " + layout.placement().text() + ": " + layout.placement().terms() + ".";
+    }
+}

@@ -1,0 +1,129 @@
+package dev.vatline.node.backup;
+
+import dev.vatline.kernel.order.Repair;
+import dev.vatline.kernel.order.Survey;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.wire.ClusterMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+/**
+ * Frees the surviving kernels from those that the map has abandoned, while they run. It blocks. It can be stopped
+ * anywhere, and run again.
+ */
+public final class Salvage {
+    private static final int BATCH_REPAIRS = 500;
+    private static final int MOST_SURVEYS = 20;
+
+    /** What a salvage needs besides an operator's requests. */
+    public interface Tools extends Backup.Waiter {
+        /** Calls {@code FrontDesk.relist}, and returns its result. */
+        List<String> relist(List<Integer> heirs);
+
+        /** Hears of each survey once its repairs are made. */
+        void repaired(Survey.Findings findings);
+    }
+
+    /**
+     * What was done.
+     *
+     * @param notes what an operator must know of the directory
+     */
+    public record Report(List<String> notes, int surveys, long brokenPromises, long strandedReferences) {}
+
+    private final AdminClient admin;
+    private final Tools tools;
+    private final SplittableRandom ids;
+    private final ClusterMap map;
+
+    /** @param random a number that no other salvage has had */
+    public Salvage(AdminClient admin, Tools tools, long random) {
+        this.admin = admin;
+        this.tools = tools;
+        ids = new SplittableRandom(random);
+        map = Snapshot.charter(admin, tools).map();
+    }
+
+    /**
+     * Names come first. A vat whose shard was lost is kept alive by that shard's weight, which the repairs release.
+     *
+     * @param renews whether stranded references are to be renewed
+     * @throws BackupException if a kernel did not take part
+     */
+    public Report run(boolean renews) {
+        Map<Integer, List<Repair>> none = new TreeMap<>();
+        map.liveKernels().forEach(seat -> none.put(seat.kernel(), List.of()));
+        send(none, Map.of());
+        List<String> notes = map.unrepaired().isEmpty() ? List.of() : tools.relist(heirs());
+        long brokenPromises = 0;
+        for (int surveys = 1; surveys <= MOST_SURVEYS; surveys++) {
+            Survey.Findings findings = survey(renews);
+            send(findings.repairs(), findings.lastBatches());
+            tools.repaired(findings);
+            brokenPromises += findings.repairs().values().stream()
+                    .flatMap(List::stream)
+                    .filter(Repair.Answer.class::isInstance)
+                    .count();
+            if (findings.isLast()) {
+                AdminRequest done = new AdminRequest.Amend(new Amendment.Repaired(map.unrepaired()));
+                Source.expect("the cluster", tools.await(admin.ask(done)), AdminReply.Done.class);
+                return new Report(notes, surveys, brokenPromises, findings.strandedReferences());
+            }
+        }
+        throw new BackupException("after " + MOST_SURVEYS + " surveys, some frames have still not moved; see `vatline status`");
+    }
+
+    /** Finds what is to be repaired, and changes nothing. */
+    public Survey.Findings survey(boolean renews) {
+        Set<Integer> abandoned = map.heirs().stream().map(ClusterMap.Heir::abandoned).collect(Collectors.toSet());
+        return Snapshot.take(admin, tools, ids.nextLong(), (_, _) -> new SurveyReader(abandoned, renews), () -> {});
+    }
+
+    /** For each shard, the kernel that it goes to, or a negative number if it stays. */
+    private List<Integer> heirs() {
+        List<Integer> before = map.shardKernels(false);
+        List<Integer> after = map.shardKernels(true);
+        return IntStream.range(0, after.size())
+                .mapToObj(shard -> after.get(shard).equals(before.get(shard)) ? -1 : after.get(shard))
+                .toList();
+    }
+
+    /** Each kernel gets its batches in order, and at least one. A few kernels get theirs at a time. */
+    private void send(Map<Integer, List<Repair>> repairs, Map<Integer, Long> lastBatches) {
+        Deque<SentBatch> underWay = new ArrayDeque<>();
+        Deque<Integer> unstarted = new ArrayDeque<>(repairs.keySet());
+        while (!(unstarted.isEmpty() && underWay.isEmpty())) {
+            while (underWay.size() < Snapshot.KERNELS_AT_ONCE && !unstarted.isEmpty()) {
+                int kernel = unstarted.remove();
+                underWay.add(send(kernel, lastBatches.getOrDefault(kernel, 0L), repairs.getOrDefault(kernel, List.of())));
+            }
+            SentBatch sent = underWay.remove();
+            Source.expect("kernel " + sent.kernel, tools.await(sent.reply), AdminReply.Done.class);
+            if (!sent.rest.isEmpty()) {
+                underWay.add(send(sent.kernel, sent.id, sent.rest));
+            }
+        }
+    }
+
+    private record SentBatch(int kernel, long id, List<Repair> rest, CompletableFuture<AdminReply> reply) {}
+
+    private SentBatch send(int kernel, long previous, List<Repair> repairs) {
+        int count = Math.min(BATCH_REPAIRS, repairs.size());
+        Repair.Batch batch = new Repair.Batch(previous, ids.nextLong(1, Long.MAX_VALUE), repairs.subList(0, count));
+        return new SentBatch(
+                kernel,
+                batch.id(),
+                repairs.subList(count, repairs.size()),
+                admin.ask(new AdminRequest.MakeRepairs(kernel, map.version(), batch)));
+    }
+}

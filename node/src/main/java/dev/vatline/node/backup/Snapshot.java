@@ -1,0 +1,147 @@
+package dev.vatline.node.backup;
+
+import java.util.function.BiFunction;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRequest.Copy.Step;
+import dev.vatline.node.admin.Health;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+
+import java.util.concurrent.CompletableFuture;
+/** Reads one consistent cut of a running cluster, as {@link Capture} explains. It blocks. */
+final class Snapshot {
+    static final int KERNELS_AT_ONCE = 8;
+    private static final int MOST_ATTEMPTS = 5;
+
+    /** Takes the rows of one attempt. The parts of several kernels are mixed. */
+    interface Reader<T> {
+        
+
+        void add(int kernel, AdminReply.Part part);
+
+        void finish(int kernel);
+
+        T finish();
+    }
+
+    private record Transfer(Source source, CompletableFuture<AdminReply> part) {}
+
+    private final AdminClient admin;
+    private final Backup.Waiter waiter;
+    private final long id;
+    private final List<Source> sources = new ArrayList<>();
+
+    private Snapshot(AdminClient admin, Backup.Waiter waiter, long id) {
+        this.admin = admin;
+        this.waiter = waiter;
+        this.id = id;
+    }
+
+    /**
+     * A cut does not outlive a leader, so if one changes it starts again, with a new reader.
+     *
+     * @param undo runs after each attempt that fails
+     */
+    static <T> T take(AdminClient admin, Backup.Waiter waiter, long random, BiFunction<Long, Charter, Reader<T>> readers, Runnable undo) {
+        SplittableRandom ids = new SplittableRandom(random);
+        AdminReply.Reports reports = status(admin, waiter);
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return new Snapshot(admin, waiter, ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE)).take(reports, readers);
+            } catch (BackupException e) {
+                undo.run();
+                AdminReply.Reports earlier = reports;
+                reports = status(admin, waiter);
+                if (attempt == MOST_ATTEMPTS || terms(reports).equals(terms(earlier))) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    static Charter charter(AdminClient admin, Backup.Waiter waiter) {
+        return askCluster(admin, waiter, new AdminRequest.ReadCharter(), AdminReply.Chartered.class).charter();
+    }
+
+    private static AdminReply.Reports status(AdminClient admin, Backup.Waiter waiter) {
+        return askCluster(admin, waiter, new AdminRequest.Status(), AdminReply.Reports.class);
+    }
+
+    /** The term of each kernel's leader, or zero. */
+    private static List<Integer> terms(AdminReply.Reports reports) {
+        Health health = new Health(reports);
+        return reports.map().kernels().stream()
+                .map(seat -> health.lead(seat.kernel()))
+                .map(lead -> lead == null ? 0 : lead.report().term())
+                .toList();
+    }
+
+    private <T> T take(AdminReply.Reports reports, BiFunction<Long, Charter, Reader<T>> readers) {
+        try {
+            findLeaders(reports);
+            Reader<T> reader = readers.apply(id, cut());
+            copy(reader);
+            return reader.finish();
+        } finally {
+            sources.stream().map(Source::end).toList().forEach(waiter::await);
+        }
+    }
+
+    private Charter cut() {
+        for (Step step : List.of(Step.PREPARE, Step.CUT, Step.CONFIRM)) {
+            List<Transfer> replies = sources.stream().map(source -> new Transfer(source, source.ask(step))).toList();
+            replies.forEach(reply -> reply.source.expect(waiter.await(reply.part), AdminReply.Done.class));
+        }
+        Charter charter = charter(admin, waiter);
+        List<Integer> kernels = charter.map().liveKernels().stream().map(Seat::kernel).toList();
+        if (!kernels.equals(sources.stream().map(source -> source.kernel).toList())) {
+            throw new BackupException("the cluster has just gained or abandoned kernels");
+        }
+        return charter;
+    }
+
+    private void findLeaders(AdminReply.Reports reports) {
+        Health health = new Health(reports);
+        for (Seat seat : reports.map().liveKernels()) {
+            Health.Lead lead = health.lead(seat.kernel());
+            if (lead == null) {
+                throw new BackupException("kernel " + seat.kernel() + " has no leader; see `vatline status`");
+            }
+            sources.add(new Source(admin, id, seat.kernel(), reports.map().node(lead.node())));
+        }
+    }
+
+    /** Each kernel's next part is on its way while the last is read. */
+    private void copy(Reader<?> reader) {
+        Deque<Source> unstarted = new ArrayDeque<>(sources);
+        Deque<Transfer> transfers = new ArrayDeque<>();
+        while (!(transfers.isEmpty() && unstarted.isEmpty())) {
+            while (transfers.size() < KERNELS_AT_ONCE && !unstarted.isEmpty()) {
+                Source source = unstarted.remove();
+                transfers.add(new Transfer(source, source.ask(Step.READ)));
+            }
+            Transfer transfer = transfers.remove();
+            Source source = transfer.source;
+            AdminReply.Part part = source.expect(waiter.await(transfer.part), AdminReply.Part.class);
+            if (part.rows().isEmpty()) {
+                reader.finish(source.kernel);
+                waiter.await(source.end());
+            } else {
+                transfers.add(new Transfer(source, source.ask(Step.READ)));
+                reader.add(source.kernel, part);
+            }
+        }
+    }
+
+    private static <T extends AdminReply> T askCluster(
+            AdminClient admin, Backup.Waiter waiter, AdminRequest request, Class<T> expected) {
+        return Source.expect("the cluster", waiter.await(admin.ask(request)), expected);
+    }
+}

@@ -1,0 +1,52 @@
+package dev.vatline.node.map;
+
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.List;
+import java.util.Optional;
+import java.util.Comparator;
+/** Says which replicas must move to another region: for a new placement, or because theirs is gone. */
+record Crossings(CharterDraft draft, List<String> usableRegions) {
+    /** @param regions where it may go, the best first */
+    record Crossing(int from, List<String> regions, String reason) {}
+
+    /** @param isSteady whether all its replicas are up, so that one may move only to be better placed */
+    Optional<Crossing> next(Seat seat, boolean isSteady) {
+        boolean isKeepers = seat.kernel() == Charter.KEEPERS;
+        Placement placement = isKeepers ? Placement.SPREAD : draft.layout.placement();
+        List<String> emptiestFirst = usableRegions.stream()
+                .sorted(Comparator.comparingLong(region -> replicasIn(seat, region)))
+                .toList();
+        for (int node : seat.replicas().reversed()) {
+            String region = draft.nodes.get(node).region();
+            boolean isGone = !usableRegions.contains(region) && draft.nodes.get(node).standing() != Standing.ACTIVE && draft.nodes.stream()
+                    .noneMatch(other -> other.region().equals(region) && other.standing() == Standing.ACTIVE);
+            if (isGone && isKeepers) {
+                return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
+            }
+            if (placement == Placement.REGION && (isSteady || isGone) && !region.equals(seat.region())) {
+                return Optional.of(new Crossing(node, List.of(seat.region()), "the placement is region"));
+            }
+            if (placement != Placement.REGION && isSteady && replicasIn(seat, region) > 1) {
+                List<String> unused = emptiestFirst.stream().filter(other -> replicasIn(seat, other) == 0).toList();
+                return Optional.of(new Crossing(node, unused, "its replicas belong in different regions"));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The placement is spread only once every kernel's leader has said that its voters are. */
+    void finishSpreading() {
+        if (draft.layout.placement() == Placement.SPREADING
+                && draft.liveKernels().stream()
+                        .allMatch(seat -> seat.leaving().isEmpty() && Placement.SPREAD.fits(seat, draft.nodes))) {
+            draft.layout = draft.layout.with(Placement.SPREAD);
+        }
+    }
+
+    private long replicasIn(Seat seat, String region) {
+        return seat.replicas().stream().filter(node -> draft.nodes.get(node).region().equals(region)).count();
+    }
+}

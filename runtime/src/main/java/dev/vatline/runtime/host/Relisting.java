@@ -1,0 +1,114 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.turn.Delivery.Resident;
+import dev.vatline.runtime.vat.SavedState;
+import dev.vatline.values.References;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Objects;
+import java.util.stream.IntStream;
+/**
+ * Rebuilds the shards of abandoned kernels at their heirs, from what the surviving kernels hold. Each method's result lists
+ * what an operator must be told. Doing any of it twice changes nothing.
+ *
+ * <p>Its {@code heirs} have a kernel for each shard that moves, and a negative number for each that stays.
+ */
+record Relisting(
+        Table<String, Shard.Listing> vats,
+        Table<String, Installation> installed,
+        Table<String, byte[]> jars,
+        Hosts hosts,
+        Waits waits) {
+    private static final int STEP_ROWS = 100;
+    private static final int MOST_PROGRAMS = 10_000;
+
+    Promise<List<String>> everywhere(List<Integer> heirs) {
+        List<Promise<List<String>>> parts = new ArrayList<>();
+        hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.relistOwn(heirs)));
+        return join(parts);
+    }
+
+    Promise<List<String>> own(List<Integer> heirs) {
+        Host self = hosts.at(hosts.ownKernel());
+        List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0), self.unlistLost("")));
+        for (Table.Row<String, Installation> program : installed.read(installed.all(), MOST_PROGRAMS).rows()) {
+            int heir = heirs.get(hosts.shardNumber(program.key()));
+            if (heir >= 0) {
+                parts.add(self.relistProgram(program.key(), heir));
+            }
+        }
+        return join(parts);
+    }
+
+    Promise<List<String>> vats(List<Integer> heirs, long afterId) {
+        List<Resident> page = hosts.scope().delivery().residents(afterId, STEP_ROWS);
+        List<Promise<List<String>>> parts = new ArrayList<>();
+        for (Resident resident : page) {
+            if (resident instanceof Resident.Named vat && heirs.get(hosts.shardNumber(vat.name())) >= 0) {
+                Remote root = References.proxy(hosts.scope().handle(vat.root()), Remote.class);
+                parts.add(heirOf(vat.name(), heirs).inheritVat(vat.name(), root, vat.program(), SavedState.className(vat.state())));
+            } else if (resident instanceof Resident.Session session && heirs.get(hosts.shardNumber(session.name())) >= 0) {
+                parts.add(heirOf(session.name(), heirs).inheritSession(session.holder(), session.name(), hosts.ownKernel()));
+            }
+        }
+        if (page.size() == STEP_ROWS) {
+            parts.add(hosts.at(hosts.ownKernel()).relistVats(heirs, page.getLast().id()));
+        }
+        return join(parts);
+    }
+
+    Promise<List<String>> program(String name, int heir) {
+        Installation installation = Objects.requireNonNull(installed.get(name));
+        byte[] jar = Objects.requireNonNull(jars.get(installation.current()));
+        return hosts.at(heir).inheritProgram(name, hosts.ownKernel(), installation, jar);
+    }
+
+    /** Frees the names of the vats that were lost. */
+    Promise<List<String>> unlistLost(String from) {
+        Table.Page<String, Shard.Listing> page = vats.read(vats.range(from, null), STEP_ROWS);
+        for (Table.Row<String, Shard.Listing> row : page.rows()) {
+            long root = hosts.nameOf(row.value().root());
+            if (!Names.isPromise(root) && hosts.topology().isAbandoned(Names.maker(root))) {
+                vats.remove(row.key());
+            }
+        }
+        return page.hasMore()
+                ? hosts.at(hosts.ownKernel()).unlistLost(page.rows().getLast().key())
+                : Promise.of(List.of());
+    }
+
+    /** Two vats have one name if the order to end the older was lost. Nothing says which that is. */
+    Promise<List<String>> inheritVat(String name, Shard.Listing listing) {
+        long root = hosts.nameOf(listing.root());
+        Shard.Listing rival = vats.get(name);
+        if (rival == null || hosts.topology().isAbandoned(Names.maker(hosts.nameOf(rival.root())))) {
+            vats.put(name, listing);
+        } else if (hosts.nameOf(rival.root()) != root) {
+            String other = IntStream.iterate(2, number -> number + 1)
+                    .mapToObj(number -> name + "~" + Names.show(root) + "~" + number)
+                    .filter(candidate -> hosts.shardNumber(candidate) == hosts.shardNumber(name))
+                    .findFirst()
+                    .orElseThrow();
+            vats.put(other, listing);
+            return Promise.of(List.of("two vats were named %s, and one of them should have ended. One is now named %s"
+                    .formatted(name, other)));
+        }
+        return Promise.of(List.of());
+    }
+
+    static Promise<List<String>> joined(List<Promise<List<String>>> parts) {
+        return Promise.of(parts.stream().flatMap(part -> part.get().stream()).toList());
+    }
+
+    private Promise<List<String>> join(List<Promise<List<String>>> parts) {
+        return parts.isEmpty() ? Promise.of(List.of()) : waits.after(parts, null).joinNotes(parts);
+    }
+
+    private Host heirOf(String name, List<Integer> heirs) {
+        return hosts.at(heirs.get(hosts.shardNumber(name)));
+    }
+}
