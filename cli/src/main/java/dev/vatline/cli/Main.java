@@ -1,7 +1,6 @@
 package dev.vatline.cli;
 
 import dev.vatline.cli.admin.AbandonCommand;
-import dev.vatline.cli.admin.PlacementCommand;
 import dev.vatline.cli.admin.BackupCommand;
 import dev.vatline.cli.admin.BreakCommand;
 import dev.vatline.cli.admin.CyclesCommand;
@@ -11,6 +10,7 @@ import dev.vatline.cli.admin.NodeCommand;
 import dev.vatline.cli.admin.NodesCommand;
 import dev.vatline.cli.admin.OverrideCommand;
 import dev.vatline.cli.admin.ParkedCommand;
+import dev.vatline.cli.admin.PlacementCommand;
 import dev.vatline.cli.admin.PromisesCommand;
 import dev.vatline.cli.admin.RestoreCommand;
 import dev.vatline.cli.admin.StatusCommand;
@@ -71,8 +71,8 @@ public final class Main {
             FailuresCommand.class,
             NodesCommand.class,
             PlacementCommand.class,
-OverrideCommand.class,
- AbandonCommand.class,
+            OverrideCommand.class,
+            AbandonCommand.class,
             TokenCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

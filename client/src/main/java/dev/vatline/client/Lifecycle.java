@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /** Starts a client's session, and ends it. */
 final class Lifecycle {
     private static final long CLAIM_AGAIN_NANOS = 1_000_000_000;
-private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Lifecycle.class);
 
     private final ClientOptions options;
     private final Environment environment;

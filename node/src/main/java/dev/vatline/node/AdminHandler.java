@@ -60,7 +60,7 @@ final class AdminHandler {
             case AdminRequest.Break(int kernel, Breakage order) ->
                 change(kernel, k -> k.breakPromise(order), "it has settled or moved on since it was looked at", reply);
             case AdminRequest.MakeRepairs order -> repair(order, reply);
-case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
+            case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
             case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, reply);
             case AdminRequest.Copy copy -> copy(copy, reply);
             case AdminRequest.ReadCharter _ -> readCharter(reply);

@@ -23,7 +23,7 @@ final class Deliveries {
             String message = at.event().message();
             if (!facts.deliveries.containsKey(message) && !facts.throwers.containsKey(message)) {
                 Ref object = facts.follow(at.event().target()).object();
-                if (object != null && !facts.mayHaveEnded(object) && !facts.mayBeCut()) {
+                if (object != null && !facts.mayHaveEnded(object) && !facts.mayBreak()) {
                     violations.accept(Violation.of(Rule.EXACTLY_ONCE, "{0} never reached {1}", message, object));
                 }
             }

@@ -37,8 +37,8 @@ public sealed interface Event {
     /** The vat saw what a promise has settled to. */
     record Told(Ref promise, Result result) implements Event {}
 
-    /** These are now all the promises that one object of the vat has saved. */
-    record Holds(Ref holder, List<Ref> promises) implements Event {}
+    /** These are now all the promises that one object of the vat has saved, and any of its other references. */
+    record Holds(Ref holder, List<Ref> refs) implements Event {}
 
     /** The vat asked to be woken once, when {@code needed} of the promises have settled or at the deadline. */
     record Awaited(String id, Ref object, List<Ref> promises, int needed, long deadlineMillis) implements Event {
@@ -65,6 +65,13 @@ public sealed interface Event {
      * that contains this text.
      */
     record MayBeCut(String cause) implements Event {}
+
+    /**
+     * Kernels are lost in this run, and their vats have {@link Ended}. Then any send may be lost or refused, and any promise
+     * or reference may break, with a cause that contains one of these texts. What follows a missing send must not run,
+     * unless its vat has let the reference go or renewed it.
+     */
+    record MayBeLost(List<String> causes) implements Event {}
 
     /** The vat mended a reference that a cut may have broken. */
     record Renewed(Ref ref) implements Event {}

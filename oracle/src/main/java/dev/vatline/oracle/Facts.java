@@ -46,7 +46,9 @@ final class Facts {
     final Map<Ref, String> makers = new HashMap<>();
 
     boolean mayBePaced;
-    private @Nullable String cutCause;
+    boolean mayBeCut;
+    boolean mayBeLost;
+    private final List<String> breakCauses = new ArrayList<>();
 
     Facts(List<Step> history, Consumer<Violation> violations) {
         this.history = history;
@@ -72,7 +74,14 @@ final class Facts {
                         makers.put(object, history.get(step).vat());
                     case Event.Ended(String vat) -> endedVats.add(vat);
                     case Event.MayBePaced _ -> mayBePaced = true;
-                    case Event.MayBeCut(String cause) -> cutCause = cause;
+                    case Event.MayBeCut(String cause) -> {
+                        mayBeCut = true;
+                        breakCauses.add(cause);
+                    }
+                    case Event.MayBeLost(List<String> causes) -> {
+                        mayBeLost = true;
+                        breakCauses.addAll(causes);
+                    }
                     default -> {}
                 }
             }
@@ -126,14 +135,13 @@ final class Facts {
         return new Chain(List.copyOf(promises), next);
     }
 
-    boolean mayBeCut() {
-        return cutCause != null;
+    /** Whether a cut or a loss may break any reference. */
+    boolean mayBreak() {
+        return mayBeCut || mayBeLost;
     }
 
     boolean isCut(Result result) {
-        return cutCause != null
-                && result instanceof Result.Failure failure
-                && failure.cause().contains(cutCause);
+        return result instanceof Result.Failure failure && breakCauses.stream().anyMatch(failure.cause()::contains);
     }
 
     /** Whether references arrived as they were sent. One that a cut has broken arrives as a promise. */
@@ -141,7 +149,7 @@ final class Facts {
         return sent.size() == arrived.size()
                 && IntStream.range(0, sent.size())
                         .allMatch(i -> sent.get(i).equals(arrived.get(i))
-                                || (mayBeCut() && arrived.get(i).isPromise()));
+                                || (mayBreak() && arrived.get(i).isPromise()));
     }
 
     boolean match(@Nullable Result sent, Result arrived) {

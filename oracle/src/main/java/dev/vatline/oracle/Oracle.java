@@ -27,7 +27,7 @@ public final class Oracle {
         Results.check(facts, violations::add);
         Waits.check(facts, violations::add);
         ParkedObjects.check(facts, violations::add);
-        checkBooks(history, violations);
+        checkBooks(history, facts.mayBeLost, violations);
         return violations;
     }
 
@@ -56,7 +56,7 @@ public final class Oracle {
         }
     }
 
-    private static void checkBooks(List<Step> history, List<Violation> violations) {
+    private static void checkBooks(List<Step> history, boolean mayBeLost, List<Violation> violations) {
         long minted = 0;
         Map<String, Long> balances = new HashMap<>();
         for (Step step : history) {
@@ -74,7 +74,7 @@ public final class Oracle {
             }
         }
         long held = balances.values().stream().mapToLong(Long::longValue).sum();
-        if (held != minted) {
+        if (mayBeLost ? held > minted : held != minted) {
             violations.add(Violation.of(Rule.MONEY, "{0} cents were minted, and accounts hold {1}", minted, held));
         }
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * E-order: send order, forks, and resolution as a fork.
@@ -14,12 +15,17 @@ import java.util.function.Consumer;
  * one object, so the whole set can be summed up by the one that was delivered last.
  */
 final class Order {
-    /** The message of a past that was delivered last. One that was never delivered outranks them all. */
-    private record Past(String message, long rank) {
-        static final Past EMPTY = new Past("", 0);
+    /** The message of a past that was delivered last, and one that was never delivered, or nothing. */
+    private record Past(String message, long rank, String missing) {
+        static final Past EMPTY = new Past("", 0, "");
 
         Past and(Past other) {
-            return other.rank > rank ? other : this;
+            Past later = other.rank > rank ? other : this;
+            return new Past(later.message, later.rank, missing.isEmpty() ? other.missing : missing);
+        }
+
+        Past withoutMissing() {
+            return new Past(message, rank, "");
         }
     }
 
@@ -40,6 +46,16 @@ final class Order {
         final Map<Ref, String> refused = new HashMap<>();
 
         final List<Ref> touched = new ArrayList<>();
+
+        /** Stops waiting for the missing messages of the references that pass a test. */
+        void forgive(Predicate<Ref> which) {
+            pasts.replaceAll((ref, past) -> which.test(ref) ? past.withoutMissing() : past);
+            ownSends.replaceAll((ref, past) -> which.test(ref) ? past.withoutMissing() : past);
+        }
+
+        boolean holds(Ref ref) {
+            return holders.containsKey(ref) || told.containsValue(ref);
+        }
 
         Past pastOf(Ref ref) {
             return pasts.getOrDefault(told.getOrDefault(ref, ref), Past.EMPTY);
@@ -90,6 +106,9 @@ final class Order {
             View view = order.views.computeIfAbsent(step.vat(), _ -> new View());
             step.events().forEach(event -> order.apply(view, event));
             view.endTurn();
+            if (facts.mayBeLost) {
+                view.forgive(ref -> !view.holds(ref));
+            }
         }
     }
 
@@ -102,10 +121,18 @@ final class Order {
             case Event.Resolved resolved ->
                 fork(view, event, Past.EMPTY, resolved.result().refs());
             case Event.Told told -> tell(view, told);
-            case Event.Holds(Ref holder, List<Ref> promises) -> view.hold(holder.name(), promises);
+            case Event.Holds(Ref holder, List<Ref> refs) ->
+                view.hold(
+                        holder.name(),
+                        facts.mayBeLost
+                                ? refs
+                                : refs.stream().filter(Ref::isPromise).toList());
             case Event.Awaited awaited -> view.hold(awaited.id(), awaited.promises());
             case Event.Woken(String id, List<Ref> _) -> view.hold(id, List.of());
-            case Event.Renewed _ -> view.refused.clear();
+            case Event.Renewed _ -> {
+                view.refused.clear();
+                view.forgive(_ -> facts.mayBeLost);
+            }
             case Event.Cancelled(String id) -> view.hold(id, List.of());
             default -> {}
         }
@@ -123,11 +150,12 @@ final class Order {
         if (refused != null && delivery != null) {
             violations.accept(Violation.of(Rule.ORDER, "{0} ran although {1} was refused", sent.message(), refused));
         }
-        if (isMissing && facts.mayBeCut()) {
+        if (isMissing && facts.mayBeCut) {
             view.refused.put(sent.target(), sent.message());
             view.touched.add(sent.target());
         } else if (isMissing || delivery != null) {
-            Past own = new Past(sent.message(), delivery == null ? Long.MAX_VALUE : delivery.rank());
+            Past own =
+                    delivery == null ? new Past("", 0, sent.message()) : new Past(sent.message(), delivery.rank(), "");
             view.extend(sent.target(), own);
             view.ownSends.merge(sent.target(), own, Past::and);
         }
@@ -142,9 +170,10 @@ final class Order {
             return; // a message from nowhere, which Deliveries reports
         }
         Past before = fork.target.and(sentByResolvers(facts.follow(sent.event().target())));
-        if (before.rank >= at.rank()) {
+        if (before.rank >= at.rank() || !before.missing.isEmpty()) {
+            String ahead = before.missing.isEmpty() ? before.message : before.missing;
             violations.accept(Violation.of(
-                    Rule.ORDER, "{0} overtook {1} at {2}", delivered.message(), before.message, delivered.object()));
+                    Rule.ORDER, "{0} overtook {1} at {2}", delivered.message(), ahead, delivered.object()));
         }
         receive(view, delivered.arguments(), fork);
     }

@@ -53,12 +53,12 @@ final class Results {
     /** What a failure of this call may say. */
     private static Set<Certainty> truths(Facts facts, Event.Sent call) {
         Ref object = facts.follow(call.target()).object();
-        boolean ended = object != null && facts.mayHaveEnded(object);
+        boolean ended = facts.mayBeLost || (object != null && facts.mayHaveEnded(object));
         if (facts.deliveries.containsKey(call.message())) {
             return EnumSet.of(Certainty.THREW, Certainty.UNKNOWN);
         }
         if (object != null && facts.throwers.containsKey(call.message())) {
-            return ended || facts.mayBeCut() ? EnumSet.allOf(Certainty.class) : EnumSet.of(Certainty.THREW);
+            return ended || facts.mayBreak() ? EnumSet.allOf(Certainty.class) : EnumSet.of(Certainty.THREW);
         }
         return ended ? EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN) : EnumSet.of(Certainty.NOT_RUN);
     }

@@ -78,6 +78,7 @@ public final class Story {
             case Event.Cancelled(String id) -> "cancels " + id;
             case Event.Ended(String vat) -> "ends " + vat;
             case Event.MayBePaced _ -> "lowers the soft limit";
+            case Event.MayBeLost _ -> "will abandon kernels";
             case Event.MayBeCut _ -> "lowers the hard cap";
             case Event.Parked(String id, Ref object) -> "has " + id + " parked at " + object;
             case Event.Renewed(Ref ref) -> "renews " + ref;

@@ -13,16 +13,17 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Peer;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.machine.Costs;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The machines of a world, and where its kernels are running. */
 final class Fleet {
@@ -112,21 +113,22 @@ final class Fleet {
     }
 
     List<Integer> kernelIds() {
-        return IntStream.range(0, kernelCount()).boxed().toList();
+        return newestMap().liveKernels().stream().map(ClusterMap.Seat::kernel).toList();
     }
 
     List<KernelDriver> drivers() {
-        return nodes.stream().flatMap(node -> node.drivers().stream()).toList();
+        ClusterMap map = newestMap();
+        return nodes.stream()
+                .flatMap(node -> node.drivers().stream())
+                .filter(driver -> !map.kernel(driver.id()).isAbandoned())
+                .toList();
     }
 
     /** The kernels that no node runs, or that a deposed leader still does. */
     List<Integer> leaderless() {
-        int[] leaders = new int[kernelCount()];
+        int[] leaders = new int[newestMap().kernels().size()];
         drivers().forEach(driver -> leaders[driver.id()]++);
-        return IntStream.range(0, leaders.length)
-                .filter(id -> leaders[id] != 1)
-                .boxed()
-                .toList();
+        return kernelIds().stream().filter(id -> leaders[id] != 1).toList();
     }
 
     SimulatedNode leaderOf(int kernel) {
@@ -174,7 +176,10 @@ final class Fleet {
         return nodesIn(region).stream().map(node -> Host.addressOf(node.name())).toList();
     }
 
-    private int kernelCount() {
-        return nodes.stream().mapToInt(SimulatedNode::kernelsKnown).max().orElseThrow();
+    ClusterMap newestMap() {
+        return nodes.stream()
+                .flatMap(node -> node.newestMap().stream())
+                .max(Comparator.comparingLong(ClusterMap::version))
+                .orElseThrow();
     }
 }

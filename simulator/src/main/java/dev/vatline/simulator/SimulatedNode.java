@@ -5,12 +5,14 @@ import dev.vatline.node.Node;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ public final class SimulatedNode {
     private @Nullable Node node;
     private long clockErrorMillis;
     private boolean isClockErrorLasting;
-    private int kernelsKnown;
+    private @Nullable ClusterMap lastMap;
 
     SimulatedNode(Host host, NodeStarter starter, Trace trace) {
         this.host = host;
@@ -247,11 +249,12 @@ public final class SimulatedNode {
                 .sum();
     }
 
-    int kernelsKnown() {
-        if (node != null) {
-            kernelsKnown = Math.max(kernelsKnown, node.charter().map().kernels().size());
+    /** The newest map that it has ever had. */
+    Optional<ClusterMap> newestMap() {
+        if (node != null && (lastMap == null || node.charter().version() > lastMap.version())) {
+            lastMap = node.charter().map();
         }
-        return kernelsKnown;
+        return Optional.ofNullable(lastMap);
     }
 
     private void boot() {
@@ -267,7 +270,7 @@ public final class SimulatedNode {
     }
 
     private void kill() {
-        kernelsKnown();
+        var _ = newestMap();
         process.kill();
         node = null;
     }

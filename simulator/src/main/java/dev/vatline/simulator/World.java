@@ -8,6 +8,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Recount;
 import dev.vatline.node.admin.AdminClient;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
@@ -197,6 +198,12 @@ public final class World {
         nodes().forEach(SimulatedNode::heal);
     }
 
+    /** The newest that any node has had. */
+    public ClusterMap map() {
+        return fleet.newestMap();
+    }
+
+    /** Those that have not been abandoned. */
     public List<Integer> kernelIds() {
         return fleet.kernelIds();
     }

@@ -14,16 +14,17 @@ import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+
 /** {@code vatline abandon}. */
 @Command(
         name = "abandon",
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
                     + " serving, and goes on doing so. If the command stops early, run it again."
         })
 public final class AbandonCommand implements Callable<Integer> {
-    @Option(names = "--lost", paramLabel = "REGION", description = "The kernels that have most of their replicas in this region.")
+    @Option(
+            names = "--lost",
+            paramLabel = "REGION",
+            description = "The kernels that have most of their replicas in this region.")
     private @Nullable String region;
 
     @Option(names = "--kernel", paramLabel = "NUMBER", split = ",", description = "These kernels.")
@@ -45,7 +49,8 @@ public final class AbandonCommand implements Callable<Integer> {
 
     @Option(
             names = "--renew",
-            description = "Also renew every stranded reference. Later calls on it then run, though earlier ones were lost.")
+            description =
+                    "Also renew every stranded reference. Later calls on it then run, though earlier ones were lost.")
     private boolean renews;
 
     @Mixin
@@ -73,8 +78,10 @@ public final class AbandonCommand implements Callable<Integer> {
 
     private List<Integer> choose(ClusterMap map) {
         Set<Integer> lost = new TreeSet<>(kernels);
-        if (lost.stream().anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
-            throw new IllegalArgumentException("the kernels are numbered from 0 to " + (map.kernels().size() - 1));
+        if (lost.stream()
+                .anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
+            throw new IllegalArgumentException(
+                    "the kernels are numbered from 0 to " + (map.kernels().size() - 1));
         }
         if (region != null) {
             if (map.nodes().stream().noneMatch(node -> node.region().equals(region))) {
@@ -95,15 +102,18 @@ public final class AbandonCommand implements Callable<Integer> {
 
     private Salvage.Report salvage(Operator operator) throws IOException {
         try {
-            return new Salvage(operator.client(), new Tools(cluster.operatorOptions()), new SecureRandom().nextLong()).run(renews);
+            return new Salvage(operator.client(), new Tools(cluster.operatorOptions()), new SecureRandom().nextLong())
+                    .run(renews);
         } catch (BackupException | Failure e) {
-            throw new IllegalStateException(
-                    "the repairs are not finished, so run `vatline abandon` again: " + Labels.printable(String.valueOf(e.getMessage())));
+            throw new IllegalStateException("the repairs are not finished, so run `vatline abandon` again: "
+                    + Labels.printable(String.valueOf(e.getMessage())));
         }
     }
 
     private static void print(Salvage.Report report) {
-        System.out.printf("Nothing waits for the abandoned kernels now. Promises that were broken: %d.%n", report.brokenPromises());
+        System.out.printf(
+                "Nothing waits for the abandoned kernels now. Promises that were broken: %d.%n",
+                report.brokenPromises());
         report.notes().stream().distinct().forEach(note -> System.out.println("Note: " + Labels.printable(note) + "."));
         if (report.strandedReferences() > 0) {
             System.out.printf(
@@ -128,7 +138,8 @@ public final class AbandonCommand implements Callable<Integer> {
 
         @Override
         public void repaired(Survey.Findings findings) {
-            long repairs = findings.repairs().values().stream().mapToLong(List::size).sum();
+            long repairs =
+                    findings.repairs().values().stream().mapToLong(List::size).sum();
             System.err.println("Surveyed the other kernels, and made " + Words.count(repairs, "repair") + ".");
         }
     }

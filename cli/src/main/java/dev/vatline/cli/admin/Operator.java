@@ -1,6 +1,5 @@
 package dev.vatline.cli.admin;
 
-import dev.vatline.node.charter.Charter;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.node.admin.AdminClient;
@@ -8,6 +7,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.platform.netty.NettyLoop;

@@ -6,10 +6,11 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import java.io.IOException;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import org.jspecify.annotations.Nullable;
+
 /** {@code vatline placement}. */
 @Command(
         name = "placement",
@@ -39,13 +40,17 @@ public final class PlacementCommand implements Callable<Integer> {
                 .orElseThrow(() -> new IllegalArgumentException("the placement must be region or spread"));
         return change.make(
                 new Amendment.Place(placement),
-                reports -> reports.placement() == placement && new Health(reports).misplaced() == 0 && reports.map().kernels().stream().allMatch(seat -> seat.leaving().isEmpty()),
+                reports -> reports.placement() == placement
+                        && new Health(reports).misplaced() == 0
+                        && reports.map().kernels().stream()
+                                .allMatch(seat -> seat.leaving().isEmpty()),
                 "The placement is " + placement.text() + ": " + placement.terms() + ".");
     }
 
     private static String describe(Layout layout) {
         return layout.replicas() == 1
                 ? "Each kernel has one replica, and is lost with its node's disk."
-                : "The placement is " + layout.placement().text() + ": " + layout.placement().terms() + ".";
+                : "The placement is " + layout.placement().text() + ": "
+                        + layout.placement().terms() + ".";
     }
 }

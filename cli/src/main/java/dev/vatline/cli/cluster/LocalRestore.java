@@ -47,7 +47,8 @@ public final class LocalRestore {
                         Collections.max(sizes.values()) * map.regions().size()))
                 .regions(map.regions())
                 .replicas(charter.layout().replicas())
-                .spread(charter.layout().placement() == Placement.SPREAD && map.regions().size() >= charter.layout().replicas())
+                .spread(charter.layout().placement() == Placement.SPREAD
+                        && map.regions().size() >= charter.layout().replicas())
                 .kernelsPerNode(charter.layout().kernelsPerNode());
     }
 }

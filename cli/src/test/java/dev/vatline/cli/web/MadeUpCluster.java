@@ -1,6 +1,5 @@
 package dev.vatline.cli.web;
 
-import dev.vatline.node.charter.Placement;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
@@ -8,6 +7,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
@@ -47,7 +47,7 @@ final class MadeUpCluster {
         return new AdminReply.Reports(
                 new ClusterMap("made-up", 1, NODES, nodes, seats),
                 seats.getFirst(),
- Placement.REGION,
+                Placement.REGION,
                 IntStream.range(0, NODES)
                         .filter(id -> !DOWN.contains(id))
                         .mapToObj(id -> report(id, seconds))
@@ -59,7 +59,7 @@ final class MadeUpCluster {
         return new AdminReply.Reports(
                 all.map(),
                 all.keepers(),
- all.placement(),
+                all.placement(),
                 all.nodes().stream()
                         .filter(node -> !region(node.node()).equals("asia"))
                         .toList());

@@ -104,8 +104,9 @@ public final class Links {
             return envelope;
         }
         if (abandonments.has(receiver)) {
-            // The peer may be alive, and others may not have abandoned it yet. So the position is one that never passes.
-returned.add(new Envelope(receiver, Position.of(self, sent(receiver) + 1), after, agenda.flow()));
+            // The peer may be alive, and others may not have abandoned it yet. So the position is one that never
+            // passes.
+            returned.add(new Envelope(receiver, Position.of(self, sent(receiver) + 1), after, agenda.flow()));
             return returned.getLast();
         }
         store.noteChange();
@@ -227,7 +228,8 @@ returned.add(new Envelope(receiver, Position.of(self, sent(receiver) + 1), after
         if (home == self) {
             return gate.hasPassed(position);
         }
-        return Position.sender(position) == self && Position.sequence(position) <= link(home).outbox.passed();
+        return Position.sender(position) == self
+                && Position.sequence(position) <= link(home).outbox.passed();
     }
 
     /** Takes a packet, and gives {@code arrivals} each frame that has not come before. */

@@ -1,12 +1,12 @@
 package dev.vatline.node.admin;
 
-import dev.vatline.node.charter.Placement;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -98,7 +98,7 @@ public sealed interface AdminReply {
             case Reports reports -> {
                 reports.map.write(out.tag(3));
                 reports.keepers.write(out);
- out.choice(reports.placement);
+                out.choice(reports.placement);
                 out.list(reports.nodes, NodeReport::write);
             }
             case Report(NodeReport report) -> report.write(out.tag(4));
@@ -116,7 +116,12 @@ public sealed interface AdminReply {
                 case 0 -> new Done();
                 case 1 -> new Refused(in.text());
                 case 2 -> new Unavailable(in.text());
-                case 3 -> new Reports(ClusterMap.read(in), Seat.read(in), in.choice(Placement.values()), in.list(NodeReport::read));
+                case 3 ->
+                    new Reports(
+                            ClusterMap.read(in),
+                            Seat.read(in),
+                            in.choice(Placement.values()),
+                            in.list(NodeReport::read));
                 case 4 -> new Report(NodeReport.read(in));
                 case 5 -> new Decided(in.count());
                 case 6 -> new Tokens(in.list(Token::read));

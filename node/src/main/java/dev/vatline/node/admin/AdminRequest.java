@@ -1,11 +1,11 @@
 package dev.vatline.node.admin;
 
-import dev.vatline.kernel.order.Repair;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.telemetry.TraceId;
 
@@ -119,7 +119,7 @@ public sealed interface AdminRequest {
             case ReadCharter _ -> out.tag(49);
             case Examine examine -> Records.write(examine, out.tag(32));
             case Break order -> Records.write(order, out.tag(33));
- case MakeRepairs order -> Records.write(order, out.tag(40));
+            case MakeRepairs order -> Records.write(order, out.tag(40));
         }
         return out.finish();
     }
@@ -138,7 +138,7 @@ public sealed interface AdminRequest {
                 case 49 -> new ReadCharter();
                 case 32 -> Records.read(Examine.class, in);
                 case 33 -> Records.read(Break.class, in);
- case 40 -> Records.read(MakeRepairs.class, in);
+                case 40 -> Records.read(MakeRepairs.class, in);
                 case 64 -> new ListTraces();
                 case 65 -> Records.read(ReadTrace.class, in);
                 case 66 -> new Sample();

@@ -72,7 +72,7 @@ public final class AdminRouter {
             case AdminRequest.Decide decide -> askGroup(request, decide.kernel(), reply);
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
             case AdminRequest.MakeRepairs order -> askGroup(request, order.kernel(), reply);
-case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
+            case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
             case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) ->
@@ -153,8 +153,8 @@ case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
         if (seat == null) {
             reply.accept(new AdminReply.Refused("there is no kernel " + group));
         } else if (seat.isAbandoned()) {
- reply.accept(new AdminReply.Refused("kernel " + group + " has been abandoned"));
-} else {
+            reply.accept(new AdminReply.Refused("kernel " + group + " has been abandoned"));
+        } else {
             ask(request, seat.holders(), answers -> best(answers, group), reply);
         }
     }
@@ -221,7 +221,8 @@ case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
             }
         }
         nodes.sort(Comparator.comparingInt(NodeReport::node));
-        return new AdminReply.Reports(self.map(), self.charter().keepers(), self.charter().layout().placement(), nodes);
+        return new AdminReply.Reports(
+                self.map(), self.charter().keepers(), self.charter().layout().placement(), nodes);
     }
 
     /** Replicas that do not lead have nothing to say, so the one that has is believed. */

@@ -1,9 +1,9 @@
 package dev.vatline.node.admin;
 
-import dev.vatline.node.charter.Placement;
 import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Move;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -89,7 +89,9 @@ public final class Health {
 
     /** How many kernels are not yet meant to have their replicas where the placement has them. */
     public long misplaced() {
-        return map.liveKernels().stream().filter(seat -> !reports.placement().fits(seat, map.nodes())).count();
+        return map.liveKernels().stream()
+                .filter(seat -> !reports.placement().fits(seat, map.nodes()))
+                .count();
     }
 
     /** The work that programs have left for an operator, in words. Time does not mend it, and nodes may be stopped. */
@@ -115,7 +117,8 @@ public final class Health {
         addSilentNodes(problems);
         addLeaderlessGroups(problems);
         if (!map.unrepaired().isEmpty()) {
-            problems.add("calls may still wait for kernels that were abandoned. If `vatline abandon` has stopped, run it again");
+            problems.add(
+                    "calls may still wait for kernels that were abandoned. If `vatline abandon` has stopped, run it again");
         }
         if (misplaced() > 0 || reports.placement() == Placement.SPREADING) {
             problems.add("the placement is changing to %s, and %d kernels have a replica yet to move"

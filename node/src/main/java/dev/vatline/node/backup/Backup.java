@@ -3,12 +3,13 @@ package dev.vatline.node.backup;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.charter.Charter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.time.Instant;
-import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+
 /** Writes a {@link Snapshot} of a running cluster to a folder. It blocks. */
 public final class Backup implements Snapshot.Reader<Manifest> {
     /** In the manifest, for a kernel that has no file. */
@@ -55,7 +56,12 @@ public final class Backup implements Snapshot.Reader<Manifest> {
             AdminClient admin, Waiter waiter, Path path, long random, Instant now, Progress progress) {
         BackupFolder folder = BackupFolder.create(path);
         try {
-            return Snapshot.take(admin, waiter, random, (id, charter) -> new Backup(id, charter, folder, now, progress), folder::discard);
+            return Snapshot.take(
+                    admin,
+                    waiter,
+                    random,
+                    (id, charter) -> new Backup(id, charter, folder, now, progress),
+                    folder::discard);
         } catch (BackupException e) {
             throw new BackupException("no backup was made: " + e.getMessage());
         }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-
 /** Reads a backup, and fills the empty storage of a new cluster's nodes from it. It blocks. */
 public record Restore(Path folder, Manifest manifest) {
     private static final long MAX_MANIFEST_BYTES = 64 << 20;
@@ -39,7 +38,9 @@ public record Restore(Path folder, Manifest manifest) {
     }
 
     public List<Integer> allKernels() {
-        return manifest.charter().map().liveKernels().stream().map(ClusterMap.Seat::kernel).toList();
+        return manifest.charter().map().liveKernels().stream()
+                .map(ClusterMap.Seat::kernel)
+                .toList();
     }
 
     /** The kernels that a founder of the new cluster holds. Only their files are needed on its machine. */

@@ -7,16 +7,17 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.platform.wire.ClusterMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Set;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Frees the surviving kernels from those that the map has abandoned, while they run. It blocks. It can be stopped
  * anywhere, and run again.
@@ -80,12 +81,14 @@ public final class Salvage {
                 return new Report(notes, surveys, brokenPromises, findings.strandedReferences());
             }
         }
-        throw new BackupException("after " + MOST_SURVEYS + " surveys, some frames have still not moved; see `vatline status`");
+        throw new BackupException(
+                "after " + MOST_SURVEYS + " surveys, some frames have still not moved; see `vatline status`");
     }
 
     /** Finds what is to be repaired, and changes nothing. */
     public Survey.Findings survey(boolean renews) {
-        Set<Integer> abandoned = map.heirs().stream().map(ClusterMap.Heir::abandoned).collect(Collectors.toSet());
+        Set<Integer> abandoned =
+                map.heirs().stream().map(ClusterMap.Heir::abandoned).collect(Collectors.toSet());
         return Snapshot.take(admin, tools, ids.nextLong(), (_, _) -> new SurveyReader(abandoned, renews), () -> {});
     }
 
@@ -105,7 +108,8 @@ public final class Salvage {
         while (!(unstarted.isEmpty() && underWay.isEmpty())) {
             while (underWay.size() < Snapshot.KERNELS_AT_ONCE && !unstarted.isEmpty()) {
                 int kernel = unstarted.remove();
-                underWay.add(send(kernel, lastBatches.getOrDefault(kernel, 0L), repairs.getOrDefault(kernel, List.of())));
+                underWay.add(
+                        send(kernel, lastBatches.getOrDefault(kernel, 0L), repairs.getOrDefault(kernel, List.of())));
             }
             SentBatch sent = underWay.remove();
             Source.expect("kernel " + sent.kernel, tools.await(sent.reply), AdminReply.Done.class);

@@ -1,6 +1,5 @@
 package dev.vatline.node.backup;
 
-import java.util.function.BiFunction;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -8,13 +7,14 @@ import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.platform.wire.ClusterMap.Seat;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
-
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
 /** Reads one consistent cut of a running cluster, as {@link Capture} explains. It blocks. */
 final class Snapshot {
     static final int KERNELS_AT_ONCE = 8;
@@ -22,7 +22,6 @@ final class Snapshot {
 
     /** Takes the rows of one attempt. The parts of several kernels are mixed. */
     interface Reader<T> {
-        
 
         void add(int kernel, AdminReply.Part part);
 
@@ -49,12 +48,18 @@ final class Snapshot {
      *
      * @param undo runs after each attempt that fails
      */
-    static <T> T take(AdminClient admin, Backup.Waiter waiter, long random, BiFunction<Long, Charter, Reader<T>> readers, Runnable undo) {
+    static <T> T take(
+            AdminClient admin,
+            Backup.Waiter waiter,
+            long random,
+            BiFunction<Long, Charter, Reader<T>> readers,
+            Runnable undo) {
         SplittableRandom ids = new SplittableRandom(random);
         AdminReply.Reports reports = status(admin, waiter);
         for (int attempt = 1; ; attempt++) {
             try {
-                return new Snapshot(admin, waiter, ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE)).take(reports, readers);
+                return new Snapshot(admin, waiter, ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE))
+                        .take(reports, readers);
             } catch (BackupException e) {
                 undo.run();
                 AdminReply.Reports earlier = reports;
@@ -67,7 +72,8 @@ final class Snapshot {
     }
 
     static Charter charter(AdminClient admin, Backup.Waiter waiter) {
-        return askCluster(admin, waiter, new AdminRequest.ReadCharter(), AdminReply.Chartered.class).charter();
+        return askCluster(admin, waiter, new AdminRequest.ReadCharter(), AdminReply.Chartered.class)
+                .charter();
     }
 
     private static AdminReply.Reports status(AdminClient admin, Backup.Waiter waiter) {
@@ -96,11 +102,14 @@ final class Snapshot {
 
     private Charter cut() {
         for (Step step : List.of(Step.PREPARE, Step.CUT, Step.CONFIRM)) {
-            List<Transfer> replies = sources.stream().map(source -> new Transfer(source, source.ask(step))).toList();
+            List<Transfer> replies = sources.stream()
+                    .map(source -> new Transfer(source, source.ask(step)))
+                    .toList();
             replies.forEach(reply -> reply.source.expect(waiter.await(reply.part), AdminReply.Done.class));
         }
         Charter charter = charter(admin, waiter);
-        List<Integer> kernels = charter.map().liveKernels().stream().map(Seat::kernel).toList();
+        List<Integer> kernels =
+                charter.map().liveKernels().stream().map(Seat::kernel).toList();
         if (!kernels.equals(sources.stream().map(source -> source.kernel).toList())) {
             throw new BackupException("the cluster has just gained or abandoned kernels");
         }

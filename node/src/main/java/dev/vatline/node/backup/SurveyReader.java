@@ -4,14 +4,15 @@ import dev.vatline.base.Rows;
 import dev.vatline.kernel.Surveyor;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.admin.AdminReply;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Arrays;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /** Gives a {@link Snapshot} to a {@link Surveyor}. It has the rows of only a few kernels at a time. */
 final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
     /** One kernel's rows. */
@@ -24,10 +25,11 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
         @Override
         public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending) {
             NavigableMap<byte[], byte[]> range = rows.subMap(from, true, to, false);
-            return (descending ? range.descendingMap() : range).entrySet().stream()
-                    .limit(limit)
-                    .map(row -> new Row(row.getKey(), row.getValue()))
-                    .toList();
+            return (descending ? range.descendingMap() : range)
+                    .entrySet().stream()
+                            .limit(limit)
+                            .map(row -> new Row(row.getKey(), row.getValue()))
+                            .toList();
         }
 
         @Override
@@ -57,7 +59,9 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
 
     @Override
     public void add(int kernel, AdminReply.Part part) {
-        part.rows().stream().filter(row -> Survey.needs(row.key()[0])).forEach(row -> rows(kernel).put(row.key(), row.value()));
+        part.rows().stream()
+                .filter(row -> Survey.needs(row.key()[0]))
+                .forEach(row -> rows(kernel).put(row.key(), row.value()));
     }
 
     @Override

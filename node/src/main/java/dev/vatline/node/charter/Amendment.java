@@ -1,11 +1,11 @@
 package dev.vatline.node.charter;
 
-import java.util.List;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.node.access.Token;
 import dev.vatline.platform.Address;
+import java.util.List;
 
 /** A change to the charter that an operator asks for. Each is safe to ask for again when its answer was lost. */
 public sealed interface Amendment {
@@ -38,9 +38,9 @@ public sealed interface Amendment {
                 out.tag(2).text(replace.dead).text(replace.name).text(replace.address.toString());
             case Issue(Token token) -> token.write(out.tag(3));
             case Revoke(String name) -> out.tag(4).text(name);
- case Abandon(List<Integer> kernels) -> out.tag(16).list(kernels, (kernel, to) -> to.number(kernel));
- case Repaired(List<Integer> kernels) -> out.tag(17).list(kernels, (kernel, to) -> to.number(kernel));
- case Place(Placement placement) -> out.tag(18).choice(placement);
+            case Abandon(List<Integer> kernels) -> out.tag(16).list(kernels, (kernel, to) -> to.number(kernel));
+            case Repaired(List<Integer> kernels) -> out.tag(17).list(kernels, (kernel, to) -> to.number(kernel));
+            case Place(Placement placement) -> out.tag(18).choice(placement);
         }
     }
 
@@ -52,9 +52,9 @@ public sealed interface Amendment {
             case 2 -> new Replace(in.text(), in.text(), address(in));
             case 3 -> new Issue(Token.read(in));
             case 4 -> new Revoke(in.text());
- case 16 -> new Abandon(in.list(Decoder::count));
- case 17 -> new Repaired(in.list(Decoder::count));
- case 18 -> new Place(in.choice(Placement.values()));
+            case 16 -> new Abandon(in.list(Decoder::count));
+            case 17 -> new Repaired(in.list(Decoder::count));
+            case 18 -> new Place(in.choice(Placement.values()));
             default -> throw Decoder.unknown("amendment", tag);
         };
     }

@@ -62,7 +62,13 @@ public final class Founding {
         Seat keepers = founding.keepers();
         List<List<Integer>> firstMembers = new ArrayList<>(List.of(keepers.replicas()));
         seats.forEach(seat -> firstMembers.add(seat.replicas()));
-        ClusterMap map = new ClusterMap(cluster, 1, origin == null ? seats.size() : origin.directoryKernels(), founding.nodes, seats, origin == null ? List.of() : origin.heirs());
+        ClusterMap map = new ClusterMap(
+                cluster,
+                1,
+                origin == null ? seats.size() : origin.directoryKernels(),
+                founding.nodes,
+                seats,
+                origin == null ? List.of() : origin.heirs());
         List<Token> tokens = List.of(new Token(ADMIN, adminTokenDigest, Grant.everything(ADMIN)));
         int restored = origin == null ? 0 : seats.size();
         long fingerprint = fingerprint(new Charter(0, layout, map, keepers, firstMembers, tokens, restored), origin);

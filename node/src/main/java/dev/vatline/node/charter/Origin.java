@@ -1,6 +1,5 @@
 package dev.vatline.node.charter;
 
-import java.util.stream.IntStream;
 import dev.vatline.base.Names;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
     private static final Pattern HEIR = Pattern.compile("@(0|[1-9][0-9]{0,4})");
 
     public static Origin of(long backup, ClusterMap map) {
-        List<String> regions = new ArrayList<>(map.kernels().stream().map(ClusterMap.Seat::region).toList());
+        List<String> regions = new ArrayList<>(
+                map.kernels().stream().map(ClusterMap.Seat::region).toList());
         map.heirs().forEach(heir -> regions.set(heir.abandoned(), "@" + heir.kernel()));
         return new Origin(backup, map.directoryKernels(), List.copyOf(regions));
     }
@@ -35,7 +36,8 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
     List<ClusterMap.Heir> heirs() {
         return IntStream.range(0, regions.size())
                 .filter(kernel -> isAbandoned(regions.get(kernel)))
-                .mapToObj(kernel -> new ClusterMap.Heir(kernel, Integer.parseInt(regions.get(kernel).substring(1)), true))
+                .mapToObj(kernel -> new ClusterMap.Heir(
+                        kernel, Integer.parseInt(regions.get(kernel).substring(1)), true))
                 .toList();
     }
 
@@ -55,7 +57,8 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
         }
         int directoryKernels = Integer.parseInt(words[1]);
         Origin origin = new Origin(HexFormat.fromHexDigitsToLong(words[0]), directoryKernels, List.copyOf(regions));
-        boolean fits = directoryKernels <= regions.size() && origin.heirs().stream().allMatch(heir -> heir.kernel() < regions.size());
+        boolean fits = directoryKernels <= regions.size()
+                && origin.heirs().stream().allMatch(heir -> heir.kernel() < regions.size());
         return fits ? origin : null;
     }
 

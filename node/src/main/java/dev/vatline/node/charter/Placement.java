@@ -1,9 +1,10 @@
 package dev.vatline.node.charter;
 
-import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Member;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.List;
 import java.util.Locale;
+
 /** Where a kernel's followers live. Its leader is always meant to be in the kernel's own region. */
 public enum Placement {
     /** Beside the leader. A commit is quick, and the kernel is lost with its region. */
@@ -19,15 +20,20 @@ public enum Placement {
     /** What it survives and costs, with three replicas. */
     public String terms() {
         return switch (this) {
-            case REGION -> "a kernel survives the loss of a node, but is lost with its region, and a commit costs one sync nearby";
+            case REGION ->
+                "a kernel survives the loss of a node, but is lost with its region, and a commit costs one sync nearby";
             case SPREAD -> "a kernel survives the loss of a whole region, but a commit costs a trip to another region";
-            case SPREADING -> "replicas are moving to other regions, and until all have, a kernel may be lost with its region";
+            case SPREADING ->
+                "replicas are moving to other regions, and until all have, a kernel may be lost with its region";
         };
     }
 
     /** Whether a kernel's replicas are where this placement has them, or will have them. */
     public boolean fits(Seat seat, List<Member> nodes) {
-        long regions = seat.replicas().stream().map(node -> nodes.get(node).region()).distinct().count();
+        long regions = seat.replicas().stream()
+                .map(node -> nodes.get(node).region())
+                .distinct()
+                .count();
         return regions == (this == REGION ? 1 : seat.replicas().size());
     }
 

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Who this node is, and the newest charter that it has. One loop changes it, and any thread may read it. */
 public final class Self implements Topology {
-    private record Known(Charter charter, int id, List<String> regions, List<Integer> shardKernels, Map<String, Token> tokensByDigest) {}
+    private record Known(
+            Charter charter,
+            int id,
+            List<String> regions,
+            List<Integer> shardKernels,
+            Map<String, Token> tokensByDigest) {}
 
     private final String name;
     private volatile Known known;
@@ -112,7 +117,7 @@ public final class Self implements Topology {
                 charter,
                 member == null ? ClusterMap.NOBODY : member.id(),
                 charter.map().kernels().stream().map(Seat::region).toList(),
- charter.map().shardKernels(false),
+                charter.map().shardKernels(false),
                 charter.tokens().stream()
                         .collect(Collectors.toMap(Token::digest, token -> token, (first, _) -> first)));
     }

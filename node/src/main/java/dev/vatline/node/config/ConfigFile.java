@@ -189,7 +189,8 @@ public final class ConfigFile {
             throw cluster.mistake("restored", "must be exactly what `vatline restore --check` prints for the backup");
         }
         List<Founder> founders = founders(cluster);
-        if (!cluster.has("placement") && founders.stream().map(Founder::region).distinct().count() > 1) {
+        if (!cluster.has("placement")
+                && founders.stream().map(Founder::region).distinct().count() > 1) {
             throw cluster.mistake(
                     "placement",
                     ("must be given, since the nodes are in several regions.%n  With \"region\", %s.%n  With \"spread\", %s."

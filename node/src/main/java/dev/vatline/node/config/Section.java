@@ -141,10 +141,10 @@ final class Section {
     }
 
     /** The first of the choices is the default. */
- <E extends Enum<E>> E choice(String key, List<E> choices) {
- if (!has(key)) {
- return choices.getFirst();
-}
+    <E extends Enum<E>> E choice(String key, List<E> choices) {
+        if (!has(key)) {
+            return choices.getFirst();
+        }
         List<String> names = new ArrayList<>();
         for (E constant : choices) {
             if (constant.name().equalsIgnoreCase(text(key).strip())) {

@@ -1,24 +1,24 @@
 package dev.vatline.node.map;
 
-import dev.vatline.platform.wire.ClusterMap.Heir;
-import dev.vatline.node.charter.Layout;
-import dev.vatline.node.charter.Placement;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.TreeSet;
-import java.util.Comparator;
-import java.util.stream.Collectors;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /** Checks that an amendment is safe, and makes it. */
 final class Amender {
@@ -50,9 +50,9 @@ final class Amender {
                 amender.replace(amender.existing(replace.dead()), replace.name(), replace.address());
             case Amendment.Issue(Token token) -> amender.issue(token);
             case Amendment.Revoke(String name) -> amender.revoke(name);
- case Amendment.Abandon(List<Integer> kernels) -> amender.abandon(kernels);
- case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
- case Amendment.Place(Placement placement) -> amender.place(placement);
+            case Amendment.Abandon(List<Integer> kernels) -> amender.abandon(kernels);
+            case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
+            case Amendment.Place(Placement placement) -> amender.place(placement);
         }
         return amender.draft.finish();
     }
@@ -144,7 +144,10 @@ final class Amender {
             }
         }
         List<Seat> survivors = draft.liveKernels();
-        List<Integer> silent = survivors.stream().filter(seat -> !Planner.canChange(seat, roll)).map(Seat::kernel).toList();
+        List<Integer> silent = survivors.stream()
+                .filter(seat -> !Planner.canChange(seat, roll))
+                .map(Seat::kernel)
+                .toList();
         if (survivors.isEmpty()) {
             throw new Objection("no kernel would be left: restore a backup");
         }
@@ -152,7 +155,10 @@ final class Amender {
             throw new Objection("every other kernel must take part, and these are down too: " + silent);
         }
         for (Seat seat : lost) {
-            draft.heirs.add(new Heir(seat.kernel(), survivors.get(draft.heirs.size() % survivors.size()).kernel(), false));
+            draft.heirs.add(new Heir(
+                    seat.kernel(),
+                    survivors.get(draft.heirs.size() % survivors.size()).kernel(),
+                    false));
             seat.holders().stream()
                     .map(draft.nodes::get)
                     .filter(node -> node.standing() == Standing.ACTIVE && !roll.isPresent(node.id()))
@@ -185,10 +191,12 @@ final class Amender {
             throw new Objection("replicas that are spread need running nodes in %d regions, and there are some in %d"
                     .formatted(old.replicas(), running.size()));
         }
-        for (Seat seat : draft.liveKernels()) { long nodes = running.getOrDefault(seat.region(), 0L);
+        for (Seat seat : draft.liveKernels()) {
+            long nodes = running.getOrDefault(seat.region(), 0L);
             if (!spreads && nodes < old.replicas()) {
-                throw new Objection("%d replicas need %d running nodes in each region, and %s has %d: add nodes there first"
-                        .formatted(old.replicas(), old.replicas(), seat.region(), nodes));
+                throw new Objection(
+                        "%d replicas need %d running nodes in each region, and %s has %d: add nodes there first"
+                                .formatted(old.replicas(), old.replicas(), seat.region(), nodes));
             }
         }
         draft.layout = old.with(spreads ? Placement.SPREADING : Placement.REGION);

@@ -1,10 +1,10 @@
 package dev.vatline.node.map;
 
-import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
@@ -19,7 +19,7 @@ final class CharterDraft {
     final List<Seat> seats;
 
     final List<Token> tokens;
- final List<Heir> heirs;
+    final List<Heir> heirs;
 
     private final Charter base;
     private final List<List<Integer>> firstMembers;
@@ -30,7 +30,7 @@ final class CharterDraft {
         nodes = new ArrayList<>(base.map().nodes());
         seats = base.seats();
         tokens = new ArrayList<>(base.tokens());
- heirs = new ArrayList<>(base.map().heirs());
+        heirs = new ArrayList<>(base.map().heirs());
         firstMembers = new ArrayList<>(base.firstMembers());
     }
 
@@ -62,11 +62,16 @@ final class CharterDraft {
 
     /** The next version, or the very charter that this began from if nothing differs. */
     Charter finish() {
-        if (nodes.equals(base.map().nodes()) && seats.equals(base.seats()) && tokens.equals(base.tokens()) && heirs.equals(base.map().heirs()) && layout.equals(base.layout())) {
+        if (nodes.equals(base.map().nodes())
+                && seats.equals(base.seats())
+                && tokens.equals(base.tokens())
+                && heirs.equals(base.map().heirs())
+                && layout.equals(base.layout())) {
             return base;
         }
         ClusterMap old = base.map();
-        ClusterMap map = new ClusterMap(old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs);
+        ClusterMap map =
+                new ClusterMap(old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs);
         return new Charter(
                 base.fingerprint(), layout, map, seats.getFirst(), firstMembers, tokens, base.restoredKernels());
     }

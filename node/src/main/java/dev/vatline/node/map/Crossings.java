@@ -4,9 +4,10 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Comparator;
+
 /** Says which replicas must move to another region: for a new placement, or because theirs is gone. */
 record Crossings(CharterDraft draft, List<String> usableRegions) {
     /** @param regions where it may go, the best first */
@@ -21,8 +22,10 @@ record Crossings(CharterDraft draft, List<String> usableRegions) {
                 .toList();
         for (int node : seat.replicas().reversed()) {
             String region = draft.nodes.get(node).region();
-            boolean isGone = !usableRegions.contains(region) && draft.nodes.get(node).standing() != Standing.ACTIVE && draft.nodes.stream()
-                    .noneMatch(other -> other.region().equals(region) && other.standing() == Standing.ACTIVE);
+            boolean isGone = !usableRegions.contains(region)
+                    && draft.nodes.get(node).standing() != Standing.ACTIVE
+                    && draft.nodes.stream()
+                            .noneMatch(other -> other.region().equals(region) && other.standing() == Standing.ACTIVE);
             if (isGone && isKeepers) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
             }
@@ -30,7 +33,9 @@ record Crossings(CharterDraft draft, List<String> usableRegions) {
                 return Optional.of(new Crossing(node, List.of(seat.region()), "the placement is region"));
             }
             if (placement != Placement.REGION && isSteady && replicasIn(seat, region) > 1) {
-                List<String> unused = emptiestFirst.stream().filter(other -> replicasIn(seat, other) == 0).toList();
+                List<String> unused = emptiestFirst.stream()
+                        .filter(other -> replicasIn(seat, other) == 0)
+                        .toList();
                 return Optional.of(new Crossing(node, unused, "its replicas belong in different regions"));
             }
         }
@@ -47,6 +52,8 @@ record Crossings(CharterDraft draft, List<String> usableRegions) {
     }
 
     private long replicasIn(Seat seat, String region) {
-        return seat.replicas().stream().filter(node -> draft.nodes.get(node).region().equals(region)).count();
+        return seat.replicas().stream()
+                .filter(node -> draft.nodes.get(node).region().equals(region))
+                .count();
     }
 }

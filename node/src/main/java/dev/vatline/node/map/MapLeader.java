@@ -99,7 +99,8 @@ public final class MapLeader {
     public boolean canJudge(Amendment amendment) {
         refresh();
         return switch (amendment) {
-            case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _ -> roll.isComplete(latest.map());
+            case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _ ->
+                roll.isComplete(latest.map());
             case Amendment.Add _, Amendment.Issue _, Amendment.Revoke _, Amendment.Repaired _ -> true;
         };
     }

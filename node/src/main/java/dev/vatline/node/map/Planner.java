@@ -63,7 +63,7 @@ final class Planner {
     static List<Decision> step(CharterDraft draft, CheckIns roll, Measurements measurements, Rests rests) {
         Planner planner = new Planner(draft, roll, measurements, rests);
         planner.evacuate();
- planner.cross();
+        planner.cross();
         for (Decision decision : Balancer.decide(planner.loads, draft.liveSeats(), roll.isCalm())) {
             planner.enter(decision);
             rests.moved(decision.shift().seat().kernel(), roll.nowMillis());
@@ -85,7 +85,8 @@ final class Planner {
     }
 
     private void evacuate() {
-        for (Seat seat : draft.liveSeats()) { Optional<Integer> unfit = seat.replicas().stream()
+        for (Seat seat : draft.liveSeats()) {
+            Optional<Integer> unfit = seat.replicas().stream()
                     .filter(node -> roll.isDead(node) || draft.nodes.get(node).standing() != Standing.ACTIVE)
                     .min(Comparator.comparing(roll::isPresent));
             // A move that is under way is overtaken only when one of its nodes is gone, or it would never end.
@@ -108,11 +109,13 @@ final class Planner {
         Crossings crossings = new Crossings(draft, List.copyOf(usableByRegion.keySet()));
         for (Seat seat : draft.liveSeats()) {
             if (seat.leaving().isEmpty() && canChange(seat, roll)) {
-                crossings.next(seat, isSteady(seat)).ifPresent(crossing -> crossing.regions().stream()
-                        .flatMap(region -> emptiest(region, seat.holders()).stream())
-                        .findFirst()
-                        .filter(to -> arrivingAt[to] < MAX_ARRIVING)
-                        .ifPresent(to -> make(new Shift(seat, crossing.from(), to), crossing.reason())));
+                crossings
+                        .next(seat, isSteady(seat))
+                        .ifPresent(crossing -> crossing.regions().stream()
+                                .flatMap(region -> emptiest(region, seat.holders()).stream())
+                                .findFirst()
+                                .filter(to -> arrivingAt[to] < MAX_ARRIVING)
+                                .ifPresent(to -> make(new Shift(seat, crossing.from(), to), crossing.reason())));
             }
         }
         crossings.finishSpreading();
@@ -172,7 +175,8 @@ final class Planner {
         int from = Collections.max(usable(region), Comparator.comparingInt(node -> ledBy[node]));
         int to = Collections.min(usable(region), fewest(ledBy));
         if (ledBy[from] - ledBy[to] >= 2 && usable(region).stream().allMatch(node -> arrivingAt[node] == 0)) {
-            draft.liveKernels().stream().filter(seat -> seat.replicas().getFirst() == from
+            draft.liveKernels().stream()
+                    .filter(seat -> seat.replicas().getFirst() == from
                             && !seat.replicas().contains(to))
                     .map(seat -> new Shift(seat, from, to))
                     .filter(this::mayEven)

@@ -176,7 +176,10 @@ public final class Routes {
         if (route == null) {
             Seat seat = self.charter().seat(group);
             route = new Route(
-                    group, seat == null || seat.isAbandoned() ? ClusterMap.NOBODY : seat.replicas().getFirst());
+                    group,
+                    seat == null || seat.isAbandoned()
+                            ? ClusterMap.NOBODY
+                            : seat.replicas().getFirst());
             routes.put(group, route);
         }
         return route;
@@ -223,8 +226,8 @@ public final class Routes {
             route.silentTicks = Math.min(route.silentTicks + 1, ASK_ALL_TICKS);
             Seat seat = self.charter().seat(route.group);
             if (seat != null && seat.isAbandoned()) {
- route.isWaiting = false;
-} else if (route.silentTicks == PeerPolicy.ASK_LEADER_TICKS) {
+                route.isWaiting = false;
+            } else if (route.silentTicks == PeerPolicy.ASK_LEADER_TICKS) {
                 funnels.check(route.group, changed);
                 ask(route, route.node);
             } else if (isDoubted(route) && seat != null) {

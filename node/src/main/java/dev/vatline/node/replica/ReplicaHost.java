@@ -132,7 +132,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         replica.setRemoved(removed);
         replica.setPreferredLeader(seat.replicas().getFirst());
         replica.setMayFound(mayFound);
- tellOfAbandoned();
+        tellOfAbandoned();
     }
 
     /** Returns false for a question, and for a link's packet while no kernel runs here. Those are owed the leader's name. */
@@ -294,7 +294,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
                 problem = AWAITS_TIME;
             } else {
                 driver = leaders.startKernel(group, granted, loop, this, recorders.get());
- tellOfAbandoned();
+                tellOfAbandoned();
             }
         } catch (RuntimeException | AssertionError e) {
             failed(e);

@@ -116,12 +116,14 @@ public final class Replicas {
     }
 
     /** Deletes the files of a replica that has moved away. Those of an abandoned kernel may be all that is left of it. */
- public void discard(int group) {
- Seat seat = self.charter().seat(group);
+    public void discard(int group) {
+        Seat seat = self.charter().seat(group);
         if (!isStopping
                 && self.id() != ClusterMap.NOBODY
-                && seat != null && !seat.isAbandoned()
-                && !isOurs(seat) && !hosts.containsKey(group)
+                && seat != null
+                && !seat.isAbandoned()
+                && !isOurs(seat)
+                && !hosts.containsKey(group)
                 && !closing.contains(group)) {
             retire(opener.open(group, this::reopen), ReplicaHost::destroy);
         }

@@ -100,11 +100,15 @@ class ConfigFileTest {
 
     @Test
     void aClusterOfSeveralRegionsMustNameItsPlacementAndKeepsItsIdentity() throws IOException {
-        String unnamed = SAMPLE.replace("\"eu-3\", region = \"eu\"", "\"eu-3\", region = \"us\"").replace("replicas = 3", "replicas = 1");
+        String unnamed = SAMPLE.replace("\"eu-3\", region = \"eu\"", "\"eu-3\", region = \"us\"")
+                .replace("replicas = 3", "replicas = 1");
 
         assertThatThrownBy(() -> read(unnamed))
-                .hasMessageContainingAll("cluster.placement must be given", "lost with its region", "a trip to another region");
-        assertThat(read(SAMPLE.replace("replicas = 3", "placement = 'Region'")).founding().fingerprint())
+                .hasMessageContainingAll(
+                        "cluster.placement must be given", "lost with its region", "a trip to another region");
+        assertThat(read(SAMPLE.replace("replicas = 3", "placement = 'Region'"))
+                        .founding()
+                        .fingerprint())
                 .isEqualTo(read(SAMPLE).founding().fingerprint());
     }
 

@@ -194,7 +194,10 @@ public final class Actor {
     /** A payment that failed in any way was not credited, because the turn that credits cannot fail afterwards. */
     private Result settle() {
         Result outcome = voice.outcome(letter.refs().getFirst());
-        if (outcome instanceof Result.Failure || DECLINED.equals(outcome)) {
+        boolean mayBePaid = outcome instanceof Result.Failure(Result.Certainty certainty, String cause)
+                && certainty == Result.Certainty.UNKNOWN
+                && cause.contains("abandoned");
+        if ((outcome instanceof Result.Failure && !mayBePaid) || DECLINED.equals(outcome)) {
             moves.changeBalance(letter.amount());
         }
         return Moves.NOTHING;

@@ -123,7 +123,7 @@ final class Hand {
         }
         List<Ref> held = new ArrayList<>(refs);
         held.addAll(memory.rows.values());
-        held.removeIf(ref -> !ref.isPromise());
+        held.removeIf(stage.self()::equals);
         voice.note(new Event.Holds(stage.self(), held));
         stage.save(memory.write());
     }

@@ -1,13 +1,13 @@
 package dev.vatline.platform.wire;
 
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.HashMap;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Address;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param kernels by number. A kernel keeps its entry, and never changes its region.
  * @param heirs one for each abandoned kernel, in their order
  */
-public record ClusterMap(String cluster, long version, int directoryKernels, List<Member> nodes, List<Seat> kernels, List<Heir> heirs) {
+public record ClusterMap(
+        String cluster, long version, int directoryKernels, List<Member> nodes, List<Seat> kernels, List<Heir> heirs) {
     /** In place of a node's number. */
     public static final int NOBODY = -1;
 
@@ -108,26 +109,37 @@ public record ClusterMap(String cluster, long version, int directoryKernels, Lis
 
     /** The kernels that have not been abandoned. */
     public List<Seat> liveKernels() {
-        return heirs.isEmpty() ? kernels : kernels.stream().filter(seat -> !seat.isAbandoned()).toList();
+        return heirs.isEmpty()
+                ? kernels
+                : kernels.stream().filter(seat -> !seat.isAbandoned()).toList();
     }
 
     /** The kernels that cannot go on without a region, since it has most of their replicas. */
     public List<Integer> kernelsLostWith(String region) {
         return liveKernels().stream()
-                .filter(seat -> 2 * seat.holders().stream().filter(id -> !node(id).region.equals(region)).count() <= seat.replicas().size())
+                .filter(seat -> 2
+                                * seat.holders().stream()
+                                        .filter(id -> !node(id).region.equals(region))
+                                        .count()
+                        <= seat.replicas().size())
                 .map(Seat::kernel)
                 .toList();
     }
 
     /** The kernels that have been abandoned, and not yet repaired. */
     public List<Integer> unrepaired() {
-        return heirs.stream().filter(heir -> !heir.isRepaired).map(Heir::abandoned).toList();
+        return heirs.stream()
+                .filter(heir -> !heir.isRepaired)
+                .map(Heir::abandoned)
+                .toList();
     }
 
     /** The kernel that has each shard of the directory: now, or once every abandoned kernel has been repaired. */
     public List<Integer> shardKernels(boolean isAfterRepairs) {
         Map<Integer, Integer> next = new HashMap<>();
-        heirs.stream().filter(heir -> heir.isRepaired || isAfterRepairs).forEach(heir -> next.put(heir.abandoned, heir.kernel));
+        heirs.stream()
+                .filter(heir -> heir.isRepaired || isAfterRepairs)
+                .forEach(heir -> next.put(heir.abandoned, heir.kernel));
         List<Integer> shards = new ArrayList<>();
         for (int shard = 0; shard < directoryKernels; shard++) {
             int kernel = shard;
@@ -165,18 +177,20 @@ public record ClusterMap(String cluster, long version, int directoryKernels, Lis
     public void write(Encoder out) {
         out.text(cluster).number(version).number(directoryKernels);
         out.list(nodes, Member::write).list(kernels, Seat::write);
- heirs.forEach(heir -> out.number(heir.kernel).flag(heir.isRepaired));
+        heirs.forEach(heir -> out.number(heir.kernel).flag(heir.isRepaired));
     }
 
     public static ClusterMap read(Decoder in) {
-        ClusterMap seats = new ClusterMap(in.text(), in.number(), in.count(), in.list(Member::read), in.list(Seat::read));
+        ClusterMap seats =
+                new ClusterMap(in.text(), in.number(), in.count(), in.list(Member::read), in.list(Seat::read));
         List<Heir> heirs = new ArrayList<>();
         for (Seat seat : seats.kernels) {
             if (seat.isAbandoned()) {
                 heirs.add(new Heir(seat.kernel, in.below(seats.kernels.size()), in.flag()));
             }
         }
-        ClusterMap map = new ClusterMap(seats.cluster, seats.version, seats.directoryKernels, seats.nodes, seats.kernels, heirs);
+        ClusterMap map =
+                new ClusterMap(seats.cluster, seats.version, seats.directoryKernels, seats.nodes, seats.kernels, heirs);
         for (int id = 0; id < map.nodes.size(); id++) {
             if (map.node(id).id != id) {
                 throw new MalformedException("the map's nodes are out of order");
@@ -184,9 +198,8 @@ public record ClusterMap(String cluster, long version, int directoryKernels, Lis
         }
         for (int id = 0; id < map.kernels.size(); id++) {
             Seat seat = map.kernel(id);
-            if (seat.kernel != id
-                    
-                    || seat.holders().stream().anyMatch(node -> node >= map.nodes.size())) {
+            if (seat.kernel != id || seat.holders().stream().anyMatch(node -> node >= map.nodes.size())) {
+
                 throw new MalformedException("the map's entry for kernel " + id + " is not valid");
             }
         }

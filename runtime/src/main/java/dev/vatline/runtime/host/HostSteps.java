@@ -22,7 +22,8 @@ interface HostSteps {
     void forgetShown(ShownReferences.Key key);
 
     Promise<Void> allKept(List<Promise<Void>> parts);
- Promise<List<String>> joinNotes(List<Promise<List<String>>> parts);
+
+    Promise<List<String>> joinNotes(List<Promise<List<String>>> parts);
 
     Remote findNow(String name, Reach reach);
 

@@ -35,7 +35,10 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
     }
 
     <T> List<T> askEveryShard(Function<Host, T> question) {
-        return IntStream.range(0, topology.shards()).map(topology::kernelOfShard).distinct().mapToObj(this::at)
+        return IntStream.range(0, topology.shards())
+                .map(topology::kernelOfShard)
+                .distinct()
+                .mapToObj(this::at)
                 .map(question)
                 .toList();
     }
@@ -59,7 +62,8 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
                 .toArray();
         if (candidates.length == 0) {
             throw new Refusals.NoSuchPlace("there is no region "
-                    + Values.quote(order.region().orElse("")) + ": there are " + new TreeSet<>(liveKernels().mapToObj(this::regionOf).toList()));
+                    + Values.quote(order.region().orElse("")) + ": there are "
+                    + new TreeSet<>(liveKernels().mapToObj(this::regionOf).toList()));
         }
         // With no region and no growth this is the name's shard, so a lookup adds no hop.
         return at(candidates[Math.floorMod(hash(order.name()), candidates.length)]);

@@ -23,7 +23,7 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
 
     abstract Hosts hosts();
 
- abstract Relisting relisting();
+    abstract Relisting relisting();
 
     abstract Reach reachOf(String caller);
 

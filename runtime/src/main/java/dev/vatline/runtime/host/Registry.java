@@ -1,6 +1,5 @@
 package dev.vatline.runtime.host;
 
-import java.util.TreeSet;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Table;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 record Registry(
         Table<String, Registration> programs,
         Table<String, Schema> schemas,
- Table<String, Set<String>> inheritedDoubts,
+        Table<String, Set<String>> inheritedDoubts,
         Table<String, byte[]> jars,
         ProgramCache cache,
         Hosts hosts,
@@ -145,7 +145,8 @@ record Registry(
     List<String> inherit(String name, int kernel, Installation installation, byte[] jar) {
         String digest = installation.current();
         Registration before = programs.get(name);
-        Registration at = before != null ? before : new Registration(List.of(), 0, 0, 0, false, List.of(), installation.reach());
+        Registration at =
+                before != null ? before : new Registration(List.of(), 0, 0, 0, false, List.of(), installation.reach());
         List<String> digests = at.digests();
         int current = at.current();
         if (!digests.contains(digest)) {
@@ -156,9 +157,14 @@ record Registry(
             boolean isOlder = before != null && installation.staged().equals(Optional.of(at.digest(current)));
             current = isOlder ? current : digests.size();
         }
-        installation.doubtful().ifPresent(names -> inheritedDoubts.put(name, union(names, inheritedDoubts.getOrDefault(name, Set.of()))));
+        installation
+                .doubtful()
+                .ifPresent(names ->
+                        inheritedDoubts.put(name, union(names, inheritedDoubts.getOrDefault(name, Set.of()))));
         List<Integer> kernels = at.kernels().contains(kernel) ? at.kernels() : append(at.kernels(), kernel);
-        programs.put(name, new Registration(digests, current, at.previous(), at.staged(), at.changing(), kernels, at.reach()));
+        programs.put(
+                name,
+                new Registration(digests, current, at.previous(), at.staged(), at.changing(), kernels, at.reach()));
         return installation.staged().isEmpty()
                 ? List.of()
                 : List.of("a change to the program " + name + " was under way: repeat it");
@@ -182,8 +188,7 @@ record Registry(
     /** Each push is a turn of its own, so that no turn holds a jar for every kernel. */
     private List<Promise<Void>> pushToAll(String name, Registration at, boolean withJars) {
         Host self = hosts.at(hosts.ownKernel());
-        return liveKernels(at).map(kernel -> self.push(name, kernel, withJars))
-                .toList();
+        return liveKernels(at).map(kernel -> self.push(name, kernel, withJars)).toList();
     }
 
     Promise<Void> push(String name, int kernel, boolean withJars) {
@@ -204,7 +209,7 @@ record Registry(
                 at.current() == at.digests().size() && (at.staged() == 0 || at.staged() == at.current());
         Set<String> inherited = inheritedDoubts.get(name);
         if (inherited != null) {
- return Optional.of(union(inherited, saved.componentNames()));
+            return Optional.of(union(inherited, saved.componentNames()));
         }
         return runsOnlyNewest && !saved.hasRemovedComponents() ? Optional.empty() : Optional.of(saved.componentNames());
     }

@@ -7,10 +7,11 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery.Resident;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.values.References;
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+
 /**
  * Rebuilds the shards of abandoned kernels at their heirs, from what the surviving kernels hold. Each method's result lists
  * what an operator must be told. Doing any of it twice changes nothing.
@@ -35,7 +36,8 @@ record Relisting(
     Promise<List<String>> own(List<Integer> heirs) {
         Host self = hosts.at(hosts.ownKernel());
         List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0), self.unlistLost("")));
-        for (Table.Row<String, Installation> program : installed.read(installed.all(), MOST_PROGRAMS).rows()) {
+        for (Table.Row<String, Installation> program :
+                installed.read(installed.all(), MOST_PROGRAMS).rows()) {
             int heir = heirs.get(hosts.shardNumber(program.key()));
             if (heir >= 0) {
                 parts.add(self.relistProgram(program.key(), heir));
@@ -50,13 +52,17 @@ record Relisting(
         for (Resident resident : page) {
             if (resident instanceof Resident.Named vat && heirs.get(hosts.shardNumber(vat.name())) >= 0) {
                 Remote root = References.proxy(hosts.scope().handle(vat.root()), Remote.class);
-                parts.add(heirOf(vat.name(), heirs).inheritVat(vat.name(), root, vat.program(), SavedState.className(vat.state())));
-            } else if (resident instanceof Resident.Session session && heirs.get(hosts.shardNumber(session.name())) >= 0) {
-                parts.add(heirOf(session.name(), heirs).inheritSession(session.holder(), session.name(), hosts.ownKernel()));
+                parts.add(heirOf(vat.name(), heirs)
+                        .inheritVat(vat.name(), root, vat.program(), SavedState.className(vat.state())));
+            } else if (resident instanceof Resident.Session session
+                    && heirs.get(hosts.shardNumber(session.name())) >= 0) {
+                parts.add(heirOf(session.name(), heirs)
+                        .inheritSession(session.holder(), session.name(), hosts.ownKernel()));
             }
         }
         if (page.size() == STEP_ROWS) {
-            parts.add(hosts.at(hosts.ownKernel()).relistVats(heirs, page.getLast().id()));
+            parts.add(
+                    hosts.at(hosts.ownKernel()).relistVats(heirs, page.getLast().id()));
         }
         return join(parts);
     }
@@ -105,7 +111,9 @@ record Relisting(
     }
 
     private Promise<List<String>> join(List<Promise<List<String>>> parts) {
-        return parts.isEmpty() ? Promise.of(List.of()) : waits.after(parts, null).joinNotes(parts);
+        return parts.isEmpty()
+                ? Promise.of(List.of())
+                : waits.after(parts, null).joinNotes(parts);
     }
 
     private Host heirOf(String name, List<Integer> heirs) {

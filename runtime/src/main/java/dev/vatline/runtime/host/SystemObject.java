@@ -45,7 +45,7 @@ public final class SystemObject extends Reception {
     private final Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
 
     private final Table<String, Set<String>> inheritedDoubts = table();
-private transient Hosts hosts;
+    private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
 
     /** The runtime restores a host from nothing, and never constructs one. */

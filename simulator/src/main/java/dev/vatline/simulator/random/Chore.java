@@ -20,5 +20,11 @@ public enum Chore {
     /** Revokes the token of a client that is connected. */
     REVOKE,
     /** Takes a backup. The programs then also go on in a cluster that is restored from it, and are judged there too. */
-    BACK_UP
+    BACK_UP,
+    /** Surveys the kernels as if some had been abandoned, which must find nothing to repair. */
+    SURVEY,
+    /** Changes the placement, if the cluster can have either. */
+    CONVERT,
+    /** Loses a region for good, and abandons its kernels. A run with this chore has no other. */
+    ABANDON
 }

@@ -2,6 +2,7 @@ package dev.vatline.simulator.random;
 
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.kernel.order.Survey;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
@@ -13,10 +14,12 @@ import dev.vatline.node.backup.Backup;
 import dev.vatline.node.backup.BackupException;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.Address;
 import dev.vatline.runtime.Grant;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulatedSalvage;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import java.nio.file.Path;
@@ -83,6 +86,11 @@ final class Operator {
         }
         if (has(Chore.REVOKE)) {
             soon(() -> amend(new Amendment.Revoke(TOKEN)));
+        }
+        if (has(Chore.CONVERT) && setting.replicas() == 3 && setting.regions() == 3 && setting.nodesPerRegion() >= 3) {
+            boolean isSpread =
+                    Placement.SPREAD.fits(world.map().kernel(0), world.map().nodes());
+            soon(() -> amend(new Amendment.Place(isSpread ? Placement.REGION : Placement.SPREAD)));
         }
         if (has(Chore.ADD)) {
             soon(() -> add("newcomer", anyFounder()));
@@ -205,6 +213,19 @@ final class Operator {
         throw world.failure("a restart needs an operator while " + dead + " is dead");
     }
 
+    /** Under faults a survey may fail. One that does not must see every count, watcher, seam and charge add up. */
+    void survey() {
+        try {
+            Survey.Findings findings =
+                    new SimulatedSalvage(world, "east").start().survey(false);
+            if (!findings.isLast() || !findings.repairs().isEmpty()) {
+                throw world.failure("nothing was lost, but a survey found " + findings);
+            }
+        } catch (BackupException failed) {
+            world.trace().note(String.valueOf(failed.getMessage()));
+        }
+    }
+
     private void awaitHealth() {
         AdminClient admin = admin();
         List<String> problems = List.of();
@@ -237,7 +258,9 @@ final class Operator {
         world.trace().note("the operator asks for " + amendment);
         return admin().ask(new AdminRequest.Amend(amendment), PATIENCE).thenCompose(reply -> {
             if (reply instanceof AdminReply.Refused
-                    && (amendment instanceof Amendment.Drain || amendment instanceof Amendment.Replace)) {
+                    && (amendment instanceof Amendment.Drain
+                            || amendment instanceof Amendment.Replace
+                            || amendment instanceof Amendment.Place)) {
                 return after(1000).thenCompose(_ -> amend(amendment));
             }
             if (reply instanceof AdminReply.Done) {

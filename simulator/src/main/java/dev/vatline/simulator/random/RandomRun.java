@@ -16,6 +16,7 @@ import dev.vatline.oracle.Step;
 import dev.vatline.oracle.Story;
 import dev.vatline.oracle.Violation;
 import dev.vatline.oracle.program.Actor;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.FaultSchedule;
 import dev.vatline.simulator.Plan;
@@ -29,7 +30,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -52,6 +55,8 @@ public final class RandomRun {
     private List<Step> history = List.of();
     private long faults;
     private boolean isRestored;
+    private @Nullable LostRegions loss;
+    private final Set<String> survivors = new TreeSet<>();
     private boolean isHealed;
 
     private RandomRun(Setting setting) {
@@ -98,7 +103,8 @@ public final class RandomRun {
             recorder.bugs.setActive(true);
             recorder.bugs.attend(world);
         }
-        world.run(Duration.ofMillis(dice.nextLong(spanMillis + 200)));
+        world.run(Duration.ofMillis(
+                dice.nextLong(setting.chores().contains(Chore.ABANDON) ? spanMillis / 2 + 100 : spanMillis + 200)));
         int doomed = dice.nextInt(setting.vats());
         if (!isSturdy(doomed)) {
             recorder.add(new Step("director", 0, new Event.Ended("v" + doomed)));
@@ -110,9 +116,15 @@ public final class RandomRun {
                 return violations;
             }
         }
+        if (setting.chores().contains(Chore.SURVEY)) {
+            operator.survey();
+        }
         CompletableFuture<?> takeover = setting.clients() > 0 && dice.nextInt(3) == 0
                 ? outsiders.getLast().die(world)
                 : CompletableFuture.completedFuture(null);
+        if (setting.chores().contains(Chore.ABANDON)) {
+            loseRegions(world, "v" + doomed);
+        }
         world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
         faults = schedule.count();
 
@@ -131,6 +143,19 @@ public final class RandomRun {
         return !(isHealed && setting.chores().contains(Chore.OUTLIVE));
     }
 
+    private void loseRegions(World world, String mayHaveEnded) {
+        recorder.add(new Step("operator", 0, LostRegions.MAY_BE_LOST));
+        loss = new LostRegions(world, setting);
+        loss.play();
+        homes.forEach((vat, kernel) -> {
+            if (kernel >= 0 && world.map().kernel(kernel).isAbandoned()) {
+                recorder.add(new Step("operator", 0, new Event.Ended(vat)));
+            } else if (kernel >= 0 && !vat.equals(mayHaveEnded)) {
+                survivors.add(vat);
+            }
+        });
+    }
+
     /** Small jumps can hit a majority of the clocks, and then kernels follow them. */
     private World start(Plan plan) {
         Duration slack = CLOCK_SLACK.plusMillis(
@@ -140,7 +165,7 @@ public final class RandomRun {
                 .map(world -> new Event.Timed(world.now().toEpochMilli(), slack.toMillis()));
         World world = plan.wrapKernels((id, rows, programs, settings) -> {
                     Rows digested = new DigestedRows(id, rows);
-                    return Kernel.open(id, digested, recorder.watch(programs, digested, trueTime), settings);
+                    return Kernel.open(id, digested, recorder.watch(id, programs, digested, trueTime), settings);
                 })
                 .start();
         started.set(world);
@@ -167,13 +192,16 @@ public final class RandomRun {
 
     private List<Violation> judge(World world, List<Outsider> clients) {
         comeToRest(world, clients);
-        history = recorder.history(world.kernelIds().stream().map(world::rows).toList());
+        history = recorder.history(
+                world.kernelIds().stream().map(world::rows).toList(),
+                world.map().heirs().stream().map(ClusterMap.Heir::abandoned).toList());
         List<Violation> violations = Oracle.check(history);
         if (violations.isEmpty() && setting.isTimed()) {
             violations = Punctuality.check(history, homes, Setting.TIMED_DELAY.toMillis())
                     .violations();
         }
         if (violations.isEmpty()) {
+
             if (!clients.isEmpty()) {
                 new Departures(world)
                         .closeAll(clients.stream().map(Outsider::latestClient).toList());
@@ -181,6 +209,9 @@ public final class RandomRun {
                 comeToRest(world, List.of());
             }
             world.assertTablesEmpty();
+            if (loss != null) {
+                loss.check(survivors);
+            }
         }
         return violations;
     }
@@ -194,7 +225,9 @@ public final class RandomRun {
             String state =
                     Actor.firstState(setting.temperament(), isSturdy(vat)).text();
             int kernels = world.kernelIds().size();
-            int kernel = kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
+            // Clients' objects are matched with their names in the first vat, so that must not be lost.
+            boolean isKept = vat == 0 && setting.chores().contains(Chore.ABANDON);
+            int kernel = kernels <= 3 || isKept ? vat % kernels : dice.nextInt(kernels);
             homes.put("v" + vat, kernel);
             made.add(client.create(
                     "v" + vat,
@@ -216,7 +249,8 @@ public final class RandomRun {
         }
         for (int i = 0; i < setting.clients(); i++) {
             String name = "c" + i;
-            String region = setting.regionNames().get(dice.nextInt(setting.regions()));
+            String region = setting.regionNames()
+                    .get(dice.nextInt(setting.chores().contains(Chore.ABANDON) ? 1 : setting.regions()));
             outsiders.add(Outsider.join(
                     recorder,
                     world.clientProcess(

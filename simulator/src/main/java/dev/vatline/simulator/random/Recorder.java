@@ -34,6 +34,10 @@ final class Recorder {
     private final List<Step> steps = new ArrayList<>();
     private final BitSet ofClients = new BitSet();
     private final Map<Ref, Ref> commonNames = new HashMap<>();
+
+    /** By kernel: the steps in the rows of its latest leader. That is all that is known of one that is then lost. */
+    private final Map<Integer, BitSet> latest = new HashMap<>();
+
     private long numbers;
 
     final Bugs bugs;
@@ -60,7 +64,9 @@ final class Recorder {
         steps.add(step);
     }
 
-    Programs watch(Programs programs, Rows rows, Supplier<Optional<Event>> trueTime) {
+    Programs watch(int kernel, Programs programs, Rows rows, Supplier<Optional<Event>> trueTime) {
+        BitSet own = stepsIn(rows);
+        latest.put(kernel, own);
         return delivery -> {
             Notes notes = new Notes(this, new ArrayList<>());
             Turn turn = ScopedValue.where(TURN, notes).call(() -> bugs.mishaps.run(programs, delivery));
@@ -69,6 +75,7 @@ final class Recorder {
             if (!notes.events.isEmpty() && (hasBug || !(turn.outcome() instanceof Outcome.Failure))) {
                 trueTime.get().ifPresent(notes.events::add);
                 rows.insert(key(steps.size()), new byte[1]);
+                own.set(steps.size());
                 steps.add(new Step(delivery.vatName(), delivery.timeMillis(), notes.events));
             }
             // The runtime parks a step for any exception, but a call only if its object cannot be read.
@@ -76,18 +83,23 @@ final class Recorder {
         };
     }
 
-    /** The steps that have committed, given the rows of every kernel at rest. */
-    List<Step> history(List<Rows> kernels) {
+    /** The steps that have committed, given the rows of every surviving kernel at rest. */
+    List<Step> history(List<Rows> kernels, List<Integer> abandoned) {
         BitSet committed = (BitSet) ofClients.clone();
-        for (Rows rows : kernels) {
-            for (Rows.Row row : rows.scan(key(0), key(Integer.MAX_VALUE), steps.size() + 1, false)) {
-                committed.set(ByteBuffer.wrap(row.key()).getInt(1));
-            }
-        }
+        kernels.forEach(rows -> committed.or(stepsIn(rows)));
+        abandoned.forEach(kernel -> committed.or(latest.getOrDefault(kernel, new BitSet())));
         return committed.stream()
                 .mapToObj(steps::get)
                 .map(new Renaming(commonNames)::apply)
                 .toList();
+    }
+
+    private BitSet stepsIn(Rows rows) {
+        BitSet found = new BitSet();
+        for (Rows.Row row : rows.scan(key(0), key(Integer.MAX_VALUE), steps.size() + 1, false)) {
+            found.set(ByteBuffer.wrap(row.key()).getInt(1));
+        }
+        return found;
     }
 
     private static byte[] key(int step) {

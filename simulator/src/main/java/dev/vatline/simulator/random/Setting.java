@@ -38,6 +38,7 @@ public record Setting(
     static final Duration TIMED_DELAY = Duration.ofMillis(40);
     private static final int TIMED_EVERY = 10;
     private static final int OPERATED_EVERY = 3;
+    private static final int ABANDONING_EVERY = 13;
     private static final Tuning HASTY = new Tuning(Settings.DEFAULT, 200, 1000, 32, true, 100);
 
     /** Programs this slow are still busy when elections end and damaged nodes come back. */
@@ -73,7 +74,21 @@ public record Setting(
         }
         int vats = Math.max(2, Math.min(count, 3) + dice.nextInt(3) + (count > 9 ? count / 2 : 0));
         int clients = dice.nextInt(3);
-        Set<Chore> chores = EnumSet.allOf(Chore.class);
+        if (seed % ABANDONING_EVERY == 5 && nodes.isEmpty()) {
+            boolean isReplicated = dice.nextInt(6) == 0;
+            return new Setting(
+                    seed,
+                    3,
+                    isReplicated ? 3 : dice.nextInt(1, 3),
+                    isReplicated ? 3 : 1,
+                    dice.nextInt(4, 8),
+                    clients,
+                    faults,
+                    EnumSet.of(Chore.ABANDON),
+                    dice.nextBoolean() ? temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS) : temperament,
+                    false);
+        }
+        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(Chore.ABANDON));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -143,7 +158,10 @@ public record Setting(
                 .nodesPerRegion(nodesPerRegion)
                 .replicas(replicas)
                 .kernelsPerNode(regions * nodesPerRegion <= 3 && dice.nextInt(5) == 0 ? 2 : 1);
-        if (replicas == 3 && regions == 3 && (nodesPerRegion < 3 || dice.nextInt(4) == 0)) {
+        if (replicas == 3
+                && regions == 3
+                && !chores.contains(Chore.ABANDON)
+                && (nodesPerRegion < 3 || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
         }
         if (isTimed) {
@@ -158,7 +176,7 @@ public record Setting(
         if (hasFiniteProcessors()) {
             plan.costs(Costs.TWO_CORES);
         }
-        Tuning tuning = chores.contains(Chore.REBUILD) ? HASTY : Tuning.DEFAULT;
+        Tuning tuning = chores.contains(Chore.REBUILD) || chores.contains(Chore.ABANDON) ? HASTY : Tuning.DEFAULT;
         plan.tuning(!isTimed && seed % 3 == 1 ? tuning.with(Crowding.Threshold.TINY) : tuning);
         Settings usual = Settings.DEFAULT;
         return plan.settings(new Settings(

@@ -1,0 +1,58 @@
+package dev.vatline.simulator;
+
+import dev.vatline.client.Client;
+import dev.vatline.kernel.order.Survey;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.backup.Salvage;
+import dev.vatline.node.charter.Amendment;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Does what {@code vatline abandon} does, in a world. */
+public final class SimulatedSalvage implements Salvage.Tools {
+    private final World world;
+    private final AdminClient admin;
+    private final String region;
+    private final SplittableRandom dice;
+    private @Nullable Client client;
+
+    /** @param region where the operator is */
+    public SimulatedSalvage(World world, String region) {
+        this.world = world;
+        this.region = region;
+        admin = world.operator(region);
+        dice = world.random();
+    }
+
+    /** Asks once for the map to abandon a region's kernels. That is refused until its nodes have been silent for a while. */
+    public AdminReply abandon(String lost) {
+        return await(admin.ask(
+                new AdminRequest.Amend(new Amendment.Abandon(world.map().kernelsLostWith(lost)))));
+    }
+
+    public Salvage start() {
+        return new Salvage(admin, this, dice.nextLong());
+    }
+
+    @Override
+    public AdminReply await(CompletableFuture<AdminReply> reply) {
+        return world.await(reply);
+    }
+
+    @Override
+    public List<String> relist(List<Integer> heirs) {
+        if (client == null) {
+            client = world.client(region);
+        }
+        return client.await(client.frontDesk().relist(heirs));
+    }
+
+    @Override
+    public void repaired(Survey.Findings findings) {
+        world.trace().note("a survey has found " + findings);
+    }
+}

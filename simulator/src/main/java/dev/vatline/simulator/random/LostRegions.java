@@ -1,0 +1,139 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.backup.BackupException;
+import dev.vatline.oracle.Event;
+import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulatedSalvage;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Loses regions in a random run, and abandons their kernels. A lost region is only cut off, so it runs on, and it may
+ * come back as soon as the map has given it up.
+ */
+final class LostRegions {
+    static final Event MAY_BE_LOST = new Event.MayBeLost(List.of("abandoned", "resolver was let go"));
+
+    private static final String SURVIVOR = "east";
+    private static final int MOST_ATTEMPTS = 30;
+
+    private final World world;
+    private final Setting setting;
+    private final SplittableRandom dice;
+    private final SimulatedSalvage tools;
+    private final List<String> lost;
+
+    /** The map's only replica is in the first region. Three replicas outlive one region at a time. */
+    LostRegions(World world, Setting setting) {
+        this.world = world;
+        this.setting = setting;
+        dice = new SplittableRandom(setting.seed() * 43);
+        tools = new SimulatedSalvage(world, SURVIVOR);
+        List<String> others = dice.nextBoolean() ? List.of("west", "south") : List.of("south", "west");
+        lost = others.subList(0, setting.replicas() == 1 && dice.nextInt(4) == 0 ? 2 : 1);
+    }
+
+    /** Comes among the faults, and ends them. */
+    void play() {
+        for (String region : lost) {
+            abandon(region);
+            for (int attempt = dice.nextInt(3); attempt > 0; attempt--) {
+                world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(300, 4000)));
+                salvage();
+                heal(region);
+            }
+        }
+        for (int attempt = 0; !salvage(); attempt++) {
+            pause(attempt, "the abandoned kernels were never repaired");
+        }
+    }
+
+    /** Comes at rest. Every surviving vat must have its name, and after a renewal nothing may be left of the loss. */
+    void check(Set<String> survivors) {
+        tools.start().run(true);
+        world.settle();
+        tools.start().run(true);
+        world.assertTablesEmpty();
+        if (!tools.start().survey(true).repairs().isEmpty()) {
+            throw world.failure("repairs never end: " + tools.start().survey(true));
+        }
+        Client client = world.client(SURVIVOR);
+        for (String vat : survivors) {
+            var _ = client.await(client.lookup(vat, Performer.class));
+        }
+    }
+
+    /** Its paths fail one after another, so that others hear of frames that never arrive. */
+    private void abandon(String region) {
+        if (setting.replicas() > 1) {
+            // The map outlives a region only if its other two replicas are sound.
+            world.heal();
+            world.runUntil(() -> world.nodes().stream().allMatch(SimulatedNode::hasCaughtUp));
+        }
+        List<Host> outside = new ArrayList<>(hostsOutside(region));
+        while (!outside.isEmpty() && dice.nextInt(20) > 0) {
+            String neighbour = outside.get(dice.nextInt(outside.size())).region();
+            List<Host> some = outside.stream()
+                    .filter(host -> host.region().equals(neighbour))
+                    .toList();
+            outside.removeAll(some);
+            for (Host from : hostsIn(region)) {
+                some.forEach(to -> world.network().freeze(from, to));
+            }
+            world.run(Duration.ofMillis(dice.nextInt(100, dice.nextBoolean() ? 400 : 2000)));
+        }
+        world.heal();
+        world.isolate(region);
+        for (int attempt = 0; !(tools.abandon(region) instanceof AdminReply.Done); attempt++) {
+            pause(attempt, "the kernels of " + region + " were never abandoned");
+        }
+        heal(region);
+        if (setting.replicas() > 1) {
+            world.runUntil(() -> world.map().nodes().stream().noneMatch(node -> node.standing() == Standing.DRAINING));
+        }
+    }
+
+    private void heal(String region) {
+        world.heal();
+        if (dice.nextBoolean()) {
+            world.isolate(region);
+        }
+    }
+
+    private boolean salvage() {
+        try {
+            tools.start().run(false);
+            return true;
+        } catch (BackupException failed) {
+            world.trace().note(String.valueOf(failed.getMessage()));
+            return false;
+        }
+    }
+
+    private void pause(int attempt, String problem) {
+        if (attempt == MOST_ATTEMPTS) {
+            throw world.failure(problem);
+        }
+        world.run(Duration.ofMillis(500));
+    }
+
+    private List<Host> hostsIn(String region) {
+        return world.hosts().stream()
+                .filter(host -> host.region().equals(region))
+                .toList();
+    }
+
+    private List<Host> hostsOutside(String region) {
+        return world.hosts().stream()
+                .filter(host -> !host.region().equals(region))
+                .toList();
+    }
+}

@@ -1,0 +1,221 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Directory;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
+import dev.vatline.api.Failure.Certainty;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.backup.Salvage;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.SimulatedSalvage;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.backup.Backups;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.node.Traffic.Tally;
+import dev.vatline.simulator.programs.ShopJars;
+import dev.vatline.simulator.programs.Till;
+import dev.vatline.values.directory.FrontDesk.Intent;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AbandonTest {
+    private static final Blueprint SHOP = Blueprint.of("Shop").fromProgram("shop");
+
+    private final World world = World.plan().start();
+    private final Client client = world.client("east");
+    private final Operator operator = new Operator(world, "east");
+    private final SimulatedSalvage tools = new SimulatedSalvage(world, "east");
+
+    interface Giver extends Remote {
+        /** Counts one, and then passes the tally on. */
+        void give(Tally tally, Keeper to);
+    }
+
+    interface Keeper extends Remote {
+        void keep(Tally tally);
+
+        Promise<Long> count(long number);
+    }
+
+    static final class Ann extends Durable<Void> implements Giver {
+        @Override
+        public void give(Tally tally, Keeper to) {
+            var _ = tally.count(1);
+            to.keep(tally);
+        }
+    }
+
+    static final class Bob extends Durable<Void> implements Keeper {
+        private final List<Tally> kept = new ArrayList<>();
+
+        @Override
+        public void keep(Tally tally) {
+            kept.add(tally);
+        }
+
+        @Override
+        public Promise<Long> count(long number) {
+            return kept.getFirst().count(number);
+        }
+    }
+
+    @Test
+    void aCallThatFollowsALostOneIsRejectedUntilItsReferenceIsRenewed() {
+        Tally tally = client.await(Traffic.create(client, "tally", 3));
+        Keeper bob = client.await(
+                client.create("bob", Keeper.class, Blueprint.of(Bob.class).onKernel(0)));
+        Giver ann = client.await(
+                client.create("ann", Giver.class, Blueprint.of(Ann.class).onKernel(6)));
+        world.settle();
+        world.network().partition(hosts("south"), hosts("west"));
+        ann.give(tally, bob);
+        world.run(Duration.ofMillis(300));
+        world.isolate("south");
+        Promise<Long> early = bob.count(2);
+
+        Salvage.Report report = abandon("south");
+
+        assertThat(report.strandedReferences()).isEqualTo(1);
+        assertThat(failure(early).type()).isEqualTo("Stranded");
+        world.heal();
+        world.run(Duration.ofSeconds(10));
+        assertThat(failure(bob.count(2)).type()).isEqualTo("Stranded");
+
+        tools.start().run(true);
+        assertThat(client.await(bob.count(1))).as("the lost call never ran").isEqualTo(1);
+        world.assertTablesEmpty();
+    }
+
+    @Test
+    void callsToALostVatFailWithATrueCertainty() {
+        Tally lost = client.await(Traffic.create(client, "lost", 6));
+        Tally relay = client.await(Traffic.create(client, "relay", 3));
+        Client local = world.client("south");
+        local.kernel();
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+        Promise<Long> before = relay.pass(lost, 1);
+
+        abandon("south");
+
+        assertThat(failure(before))
+                .extracting(Failure::type, Failure::certainty)
+                .containsExactly("Abandoned", Certainty.UNKNOWN);
+        assertThat(failure(lost.count(2)))
+                .extracting(Failure::type, Failure::certainty)
+                .containsExactly("Abandoned", Certainty.NOT_RUN);
+        assertThat(failure(relay.pass(lost, 2)).certainty()).isEqualTo(Certainty.THREW);
+        world.await(local.ended());
+        assertThat(client.await(Traffic.create(client, "lost", 0).count(1)))
+                .as("its name is free")
+                .isEqualTo(1);
+    }
+
+    @Test
+    void namesSessionsAndProgramsOutliveTheirShards(@TempDir Path folder) {
+        List<String> names = IntStream.range(0, 12)
+                .mapToObj(number -> "name-" + number)
+                .sorted()
+                .toList();
+        Map<String, Integer> sessions = new HashMap<>();
+        for (String name : names) {
+            client.await(client.frontDesk().deploy(name, ShopJars.FIRST, Intent.DEPLOY, Optional.empty()));
+            client.await(client.create(name, Till.class, SHOP.fromProgram(name).inRegion("west"))
+                    .add(5));
+            sessions.put(name, openSession(name, "west"));
+        }
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+
+        abandon("south");
+
+        assertThat(client.await(client.list("", "", 100)))
+                .extracting(Directory.Entry::name)
+                .isEqualTo(names);
+        for (String name : names) {
+            assertThat(openSession(name, "east")).isEqualTo(sessions.get(name));
+            assertThat(client.await(client.frontDesk()
+                                    .deploy(name, ShopJars.SECOND, Intent.UPGRADE_WITH_REMOVALS, Optional.empty()))
+                            .version())
+                    .isEqualTo(2);
+            assertThat(client.await(client.lookup(name, Till.class).version())).startsWith("second");
+        }
+        Client restored = World.plan()
+                .regions("east", "west")
+                .restoring(Backups.take(world, folder))
+                .start()
+                .client("east");
+        names.forEach(name -> assertThat(
+                        restored.await(restored.lookup(name, Till.class).add(1)))
+                .isEqualTo(6));
+    }
+
+    @Test
+    void theRegionIsFoundedAfreshAndTheMapSpansItAgain() {
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+        abandon("south");
+        assertThat(operator.awaitHealthy().named("south-0")).isNull();
+
+        for (String name : List.of("new-0", "new-1", "new-2")) {
+            world.startNode(name, "south");
+            operator.amend(new Amendment.Add(name, "south", Host.addressOf(name)));
+        }
+        operator.awaitMap(map -> map.liveKernels().size() == 9);
+        ClusterMap map = operator.awaitHealthy();
+
+        assertThat(operator.status().keepers().replicas().stream()
+                        .map(node -> map.node(node).region()))
+                .containsExactlyInAnyOrder("east", "west", "south");
+        Tally fresh = client.create(
+                "fresh", Tally.class, Blueprint.of(Traffic.Counter.class).inRegion("south"));
+        assertThat(client.await(fresh.count(1))).isEqualTo(1);
+    }
+
+    @Test
+    void aKernelThatIsAliveOrAnotherThatIsDownIsRefused() {
+        assertThat(tools.abandon("south").toString()).contains("kernel 6 is not lost");
+
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+        world.run(Duration.ofSeconds(10));
+        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Abandon(List.of(6))))
+                        .toString())
+                .contains("these are down too: [7, 8]");
+    }
+
+    private Salvage.Report abandon(String region) {
+        world.run(Duration.ofSeconds(12));
+        assertThat(tools.abandon(region)).isEqualTo(new AdminReply.Done());
+        return tools.start().run(false);
+    }
+
+    private int openSession(String name, String region) {
+        try (Client named = world.clientProcess(name + "-" + region, region, options -> options.named(name))
+                .client()) {
+            return named.kernel();
+        }
+    }
+
+    private Failure failure(Promise<?> result) {
+        world.runUntil(result::isSettled);
+        return result.failure().orElseThrow();
+    }
+
+    private List<Host> hosts(String region) {
+        return world.nodesIn(region).stream().map(SimulatedNode::host).toList();
+    }
+}
