@@ -79,6 +79,10 @@ older version read the new form as zeros. So a record or object with migrations 
 is written as before. In the schema each form is a subtree, and the new version lists every form that it can read, so the
 existing comparison checks migrations with no code of its own. `Installation` was the first user.
 
+**A constructor is code, so the check cannot see it.** Of 22 more upgrades tried on a real cluster, one was silently wrong: a new constructor that rounds
+turned a saved 1.239 into 1.23. Each saved record is now compared with what its constructor was given, and a difference parks the turn. Filling in a
+null is still allowed, and so is normalizing a call's arguments.
+
 **The check** cut recursion at the first repeat of a class, so it never saw inside `Box<Box<Long>>`, nor that a recursive component
 had become another type. It now cuts at a repeat of the whole type, and records where the type repeats. It also forgot removed
 tables, which could then return with another key. A schema that the first release saved is completed from its newest jar.

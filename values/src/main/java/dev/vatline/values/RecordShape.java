@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,10 +128,28 @@ public final class RecordShape implements Shape {
             }
         }
         Object made = record.make(values);
+        if (in.isSaved()) {
+            requireUnchanged(made, values, present);
+        }
         if (unknown != null) {
             in.foundUnknown(made, unknown);
         }
         return made;
+    }
+
+    /** A later version's constructor may round or cut what an earlier one saved. It can still fill in what has no value. */
+    private void requireUnchanged(Object made, @Nullable Object[] values, boolean[] present) {
+        for (int i = 0; i < values.length; i++) {
+            if (present[i]
+                    && values[i] != null
+                    && !RoundTrip.isSame(values[i], record.component(made, i))
+                    && !Optional.empty().equals(values[i])) {
+                throw new ValueException(
+                        ValueException.Kind.WOULD_LOSE_DATA,
+                        "the constructor of " + describe() + " would change the saved "
+                                + record.names().get(i) + ". To convert it, add a @Migration");
+            }
+        }
     }
 
     private @Nullable Object component(ValueReader in, Shape shape, String name) {

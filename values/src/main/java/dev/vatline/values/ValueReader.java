@@ -13,6 +13,7 @@ public final class ValueReader {
     private final long[] references;
     private final @Nullable Scope scope;
     private int items;
+    private boolean isSaved;
     private UnknownComponents unknown = UnknownComponents.SKIP;
 
     private ValueReader(CborReader in, long[] references, @Nullable Scope scope) {
@@ -32,6 +33,15 @@ public final class ValueReader {
     /** As above, for content that asks for no handle. */
     static <T extends @Nullable Object> T read(Value value, Function<ValueReader, T> content) {
         return read(value, null, content);
+    }
+
+    /** Says that the value is a vat's own saved data, which no record's constructor may change as it is read. */
+    public void expectSaved() {
+        isSaved = true;
+    }
+
+    boolean isSaved() {
+        return isSaved;
     }
 
     /** Sets what is done with unknown components from now on, and returns what was done before. */

@@ -31,6 +31,9 @@ public final class Values {
         }
         return ValueReader.read(value, scope, in -> {
             in.onUnknown(unknown);
+            if (unknown instanceof KeptComponents) {
+                in.expectSaved();
+            }
             return in.value(shape);
         });
     }

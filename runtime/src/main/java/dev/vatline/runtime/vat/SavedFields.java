@@ -23,6 +23,7 @@ final class SavedFields {
     private SavedFields() {}
 
     static void read(ValueReader in, LiveObject object) {
+        in.expectSaved();
         in.startFields();
         Migrator migration = migration(in, object.type());
         RecordShape earlier = migration == null ? null : (RecordShape) migration.earlier();

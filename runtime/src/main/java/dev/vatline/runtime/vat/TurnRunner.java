@@ -172,7 +172,11 @@ public final class TurnRunner {
             if (steps == null) {
                 throw ValueException.unsupported(object.type().savedName() + " no longer has steps");
             }
-            return steps.read(delivery.message(), scope);
+            return ValueReader.read(delivery.message(), scope, in -> {
+                in.expectSaved();
+                in.startList();
+                return steps.read(in);
+            });
         }
         RemoteType exported = object.exported();
         progress = Progress.CALL_UNREADABLE;

@@ -61,6 +61,34 @@ class VersionsTest {
     }
 
     @Test
+    void aNewConstructorCannotChangeWhatWasSavedUnlessAMigrationDoes() {
+        String state = " Fee fee; Table<Long, List<Fee>> t = table();";
+        Versions app = new Versions(source("record Fee(BigDecimal rate, String note) {}" + state, """
+                case 'row' -> t.put(1L, List.of(new Fee(new BigDecimal('1.239'), null)));
+                case 'round' -> fee = new Fee(new BigDecimal('2.50'), null);
+                case 'odd' -> fee = new Fee(new BigDecimal('2.505'), null);""", "0"));
+        app.run("row");
+        app.run("round");
+        String rounding = "record Fee(BigDecimal rate, String note) { Fee { rate = rate.setScale(2, RoundingMode.DOWN);"
+                + " note = note == null ? \"none\" : note; } %s }" + state;
+        assertThat(app.upgrade(source(rounding.formatted(""), "case 'row' -> t.get(1L);", "fee")))
+                .isEmpty();
+
+        assertThat(app.run("")).isEqualTo("Fee[rate=2.50, note=none]");
+        assertThat(app.run("row")).startsWith("parked: WouldLoseData").contains("would change the saved rate");
+        app.switchTo(1);
+        app.run("odd");
+        app.switchTo(2);
+        assertThat(app.run("")).startsWith("parked: WouldLoseData");
+
+        String migration = "record Old(BigDecimal rate, String note) {}"
+                + " @Migration(from = 1) static Fee of(Old old) { return new Fee(old.rate(), old.note()); }";
+        assertThat(app.upgrade(source(rounding.formatted(migration), "", "t.get(1L)")))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("[Fee[rate=1.23, note=none]]");
+    }
+
+    @Test
     void aNewFieldsInitializerRunsOnceForAnOldObject() {
         Versions app = new Versions(source("long held = 7; A() {} A(int unused) {}", "", "0"));
         assertThat(app.upgrade(source(
