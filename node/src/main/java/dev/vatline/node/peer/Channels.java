@@ -191,6 +191,9 @@ public final class Channels {
     }
 
     void received(PeerConnection line, PeerMessage message) {
+        if (!line.isDialled && line.node() < self.id()) {
+            prefer(line);
+        }
         events.received(line, message);
     }
 
@@ -239,7 +242,18 @@ public final class Channels {
         }
     }
 
-    /** A working line is never swapped for another, since packets could then overtake each other. */
+    /**
+     * Two nodes that dial at once have two connections. Both then use the one that the lower number dialled, so that TCP's
+     * acknowledgments ride on data. A packet may be overtaken at the change, which links and logs allow for.
+     */
+    private void prefer(PeerConnection line) {
+        Channel channel = channel(line.node(), line.lane);
+        PeerConnection current = channel.line;
+        if (current != null && current.isDialled && current.isAnswered() && current.isDrained()) {
+            channel.line = line;
+        }
+    }
+
     private void adopt(PeerConnection line, Origin origin) {
         if (isStopped) {
             line.close("this node is stopping");

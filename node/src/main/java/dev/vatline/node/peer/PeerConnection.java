@@ -80,6 +80,10 @@ final class PeerConnection implements Connection.Listener, Sender {
         return connection.backlogBytes() > PeerPolicy.BACKED_UP_BYTES;
     }
 
+    boolean isDrained() {
+        return connection.backlogBytes() == 0;
+    }
+
     boolean isClosed() {
         return isClosed;
     }
