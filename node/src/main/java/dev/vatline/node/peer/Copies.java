@@ -18,6 +18,10 @@ public final class Copies {
     private static final int SAMPLED_NODES = 2;
     private static final long REVIEW_MILLIS = 5_000;
     private static final int FEWEST_SAMPLES = 3;
+
+    /** So many twins a second show a loss of 1% in about a second, and more would only cost packets. */
+    private static final int SAMPLES_PER_SECOND = 50;
+
     private static final int MAX_PACKET_BYTES = 16 << 10;
 
     /** On a connection busier than this, the packets behind a lost one let TCP notice by itself. */
@@ -85,7 +89,7 @@ public final class Copies {
         long now = loop.steadyMillis() / 1000;
         copiesThisSecond = now == second ? copiesThisSecond + 1 : 1;
         second = now;
-        if (copiesThisSecond <= MAX_COPIES_PER_SECOND) {
+        if (copiesThisSecond <= (isLossy() ? MAX_COPIES_PER_SECOND : SAMPLES_PER_SECOND)) {
             LinkPacket copy = new LinkPacket(
                     sent.group(), sent.from(), sent.term(), sent.serial(), true, sent.stamp(), sent.packet());
             funnels.send(node, Lane.COPIES, copy, false);
