@@ -6,8 +6,9 @@ public sealed interface Output {
      * May be lost, duplicated or reordered on its way.
      *
      * @param awaited whether the peer will answer it. A bare acknowledgment is not answered.
+     * @param roundTripMillis how soon the peer has ever answered
      */
-    record ForKernel(int peer, byte[] packet, boolean awaited) implements Output {}
+    record ForKernel(int peer, byte[] packet, boolean awaited, long roundTripMillis) implements Output {}
 
     /** Must arrive in order, unless the connection closes. */
     record ForClient(long connection, byte[] packet) implements Output {}

@@ -1,5 +1,8 @@
 package dev.vatline.kernel.flow;
 
+import dev.vatline.kernel.Output;
+import java.util.List;
+
 /**
  * Says how long the next batch should gather input before it is sealed. Each batch costs a sync, and a packet for each
  * peer, however little it holds. A quiet kernel pays that at once, and a busy one waits in proportion to its last batch.
@@ -26,13 +29,16 @@ public final class Gathering {
     /** A kernel that is behind gathers until all but one part in this many of the batch's time has gone to its work. */
     private static final int BEHIND_PARTS = 5;
 
+    public final Cadence cadence = new Cadence();
     private long sealedNanos;
     private long interruptedNanos;
     private long busyNanos;
     private int committing;
     private boolean isPopular;
 
-    public void sealed(long nowNanos, long turns, int packets) {
+    public void sealed(long nowNanos, long turns, List<Output> outputs) {
+        int packets = outputs.size();
+        cadence.sealed(nowNanos, turns, outputs);
         sealedNanos = nowNanos;
         interruptedNanos = 0;
         busyNanos = turns < BUSY_TURNS ? 0 : Math.min(turns * NANOS_PER_TURN + packets * NANOS_PER_PACKET, BUSY_NANOS);
@@ -60,7 +66,7 @@ public final class Gathering {
      */
     public long remainingNanos(long nowNanos, boolean isBehind) {
         long behindNanos = isBehind ? Math.min(BEHIND_PARTS * interruptedNanos, COMMIT_NANOS) : 0;
-        return Math.max(behindNanos, usualNanos()) - (nowNanos - sealedNanos);
+        return Math.max(Math.max(behindNanos, usualNanos()), cadence.nanos()) - (nowNanos - sealedNanos);
     }
 
     private long usualNanos() {

@@ -25,6 +25,10 @@ public final class Pacer {
         roundTripMillis = Math.clamp(millis, 1, roundTripMillis);
     }
 
+    public long roundTripMillis() {
+        return roundTripMillis;
+    }
+
     /** Forgets the round trip, since the peer has moved. */
     public void reset() {
         roundTripMillis = LONGEST_TRIP_MILLIS;

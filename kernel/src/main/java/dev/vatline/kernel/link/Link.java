@@ -256,7 +256,7 @@ final class Link {
         owesReport = false;
         asks = false;
         unreportedBytes = 0;
-        return new Output.ForKernel(peer, packet.encode(), isAwaited);
+        return new Output.ForKernel(peer, packet.encode(), isAwaited, pacer.roundTripMillis());
     }
 
     private long wantedBytes() {
