@@ -209,7 +209,11 @@ final class Director {
             int from = rig.dice.nextInt(plan.kernels());
             rig.clock.after(
                     rig.dice.nextLong(spanMillis),
-                    () -> rig.network.freeze(from, rig.dice.nextInt(plan.kernels()), LONG_FREEZE_MILLIS));
+                    () -> {
+if (rig.strikes(Weather.FREEZES, 100)) {
+rig.network.freeze(from, rig.dice.nextInt(plan.kernels()), LONG_FREEZE_MILLIS);
+}
+});
         }
     }
 
