@@ -68,7 +68,12 @@ public final class Script {
         client.await(client.call(Names.host(vats.get(name)), Registry.end(name)));
     }
 
-    public void settle() {
+    /** Starts to move a vat, and returns the promise of its arrival. */
+public long move(long root, int from, int to) {
+return client.call(Names.host(from), Registry.move(root, to));
+}
+
+public void settle() {
         rig.clock.runFor(1000);
         rig.lull();
     }
