@@ -147,7 +147,29 @@ script.rig.clock.runFor(60_000);
         script.finish();
     }
 
-    @Test
+    /** Only the entry that Ann has let go says that her second deposit must follow her first. */
+@Test
+void aVatCannotOvertakeWhatItSentFromItsLastKernel() {
+long ann = script.vat("ann", 1);
+long account = script.vat("account", 0);
+script.on("pay", play -> play.tell(play.argument(0), "deposit " + play.number()));
+Caller payer = script.caller(2, "payer", false);
+long payersAnn = script.find(payer, "ann");
+long payersAccount = script.find(payer, "account");
+script.settle();
+script.rig.network.freeze(1, 0, 5000);
+payer.ask(payersAnn, "pay 1", payersAccount);
+payer.await(payer.call(Names.host(1), Registry.move(payersAnn, 2)));
+payer.ask(payersAnn, "pay 2", payersAccount);
+script.rig.clock.runFor(6000);
+client.ask(account, "done");
+
+assertThat(script.seen).containsExactly("deposit 1", "deposit 2", "done");
+assertMoves(ann, 2, 1);
+script.finish();
+}
+
+@Test
     void aParkedTurnWhatWaitsBehindItAndATimerGoAlong() {
         long ann = script.vat("ann", 1);
         script.on("timer", play -> {
