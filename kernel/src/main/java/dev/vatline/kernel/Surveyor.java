@@ -2,6 +2,7 @@ package dev.vatline.kernel;
 
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.order.Survey;
+import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.VatTally;
 import java.util.Set;
 
@@ -13,9 +14,10 @@ public final class Surveyor {
         survey = new Survey(abandoned);
     }
 
-    /** Returns false if this kernel has not abandoned exactly the same ones. Nothing that is found may then be used. */
+    /** Returns false if this kernel has not abandoned exactly the same ones, or is in the middle of a move. Nothing that is found may then be used. */
     public boolean read(int kernel, Rows rows) {
-        return survey.read(kernel, rows, tally -> VatTally.read(kernel, rows, tally));
+        return !MoveTables.hasVatInTwoKernels(rows)
+                && survey.read(kernel, rows, tally -> VatTally.read(kernel, rows, tally));
     }
 
     public Survey.Findings finish(boolean renews) {

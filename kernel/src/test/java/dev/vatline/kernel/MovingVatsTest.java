@@ -54,13 +54,16 @@ class MovingVatsTest {
         script.settle();
 
         assertThat(script.seen.stream().filter(text -> text.startsWith("older")))
-                .containsExactlyInAnyOrderElementsOf(
-                        IntStream.rangeClosed(1, 1003).mapToObj(n -> "older " + n).toList());
+                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, 1003)
+                        .mapToObj(n -> "older " + n)
+                        .toList());
         assertThat(millisToAsk(ann)).isEqualTo(directMillis);
         script.settle();
         List<String> more = rows();
         rowsBefore.forEach(more::remove);
-        assertThat(more).as("one row for the vat, and one for its first object").containsExactly("1 WHEREABOUTS", "1 DEPARTED_OBJECTS");
+        assertThat(more)
+                .as("one row for the vat, and one for its first object")
+                .containsExactly("1 WHEREABOUTS", "1 DEPARTED_OBJECTS");
         script.finish();
     }
 
@@ -122,7 +125,7 @@ class MovingVatsTest {
                         Outcome.Failure.class,
                         failure -> assertThat(failure.message()).endsWith("kernel 2 does not answer"));
         client.send(new Act.Release(moved, 1));
-script.rig.clock.runFor(60_000);
+        script.rig.clock.runFor(60_000);
         script.settle();
         assertThat(rows()).containsExactlyInAnyOrderElementsOf(rowsBefore);
         assertThat(client.ask(ann, "count")).isEqualTo(counted(20 * ROWS_PER_TURN, 0));
@@ -148,28 +151,28 @@ script.rig.clock.runFor(60_000);
     }
 
     /** Only the entry that Ann has let go says that her second deposit must follow her first. */
-@Test
-void aVatCannotOvertakeWhatItSentFromItsLastKernel() {
-long ann = script.vat("ann", 1);
-long account = script.vat("account", 0);
-script.on("pay", play -> play.tell(play.argument(0), "deposit " + play.number()));
-Caller payer = script.caller(2, "payer", false);
-long payersAnn = script.find(payer, "ann");
-long payersAccount = script.find(payer, "account");
-script.settle();
-script.rig.network.freeze(1, 0, 5000);
-payer.ask(payersAnn, "pay 1", payersAccount);
-payer.await(payer.call(Names.host(1), Registry.move(payersAnn, 2)));
-payer.ask(payersAnn, "pay 2", payersAccount);
-script.rig.clock.runFor(6000);
-client.ask(account, "done");
+    @Test
+    void aVatCannotOvertakeWhatItSentFromItsLastKernel() {
+        long ann = script.vat("ann", 1);
+        long account = script.vat("account", 0);
+        script.on("pay", play -> play.tell(play.argument(0), "deposit " + play.number()));
+        Caller payer = script.caller(2, "payer", false);
+        long payersAnn = script.find(payer, "ann");
+        long payersAccount = script.find(payer, "account");
+        script.settle();
+        script.rig.network.freeze(1, 0, 5000);
+        payer.ask(payersAnn, "pay 1", payersAccount);
+        payer.await(payer.call(Names.host(1), Registry.move(payersAnn, 2)));
+        payer.ask(payersAnn, "pay 2", payersAccount);
+        script.rig.clock.runFor(6000);
+        client.ask(account, "done");
 
-assertThat(script.seen).containsExactly("deposit 1", "deposit 2", "done");
-assertMoves(ann, 2, 1);
-script.finish();
-}
+        assertThat(script.seen).containsExactly("deposit 1", "deposit 2", "done");
+        assertMoves(ann, 2, 1);
+        script.finish();
+    }
 
-@Test
+    @Test
     void aParkedTurnWhatWaitsBehindItAndATimerGoAlong() {
         long ann = script.vat("ann", 1);
         script.on("timer", play -> {
@@ -217,11 +220,15 @@ script.finish();
     private long filled(int thousands) {
         long ann = script.vat("ann", 1);
         int rows = thousands * ROWS_PER_TURN;
-        script.on("fill", play -> IntStream.range(0, ROWS_PER_TURN)
-                .forEach(row -> put(play, play.number() * ROWS_PER_TURN + row, ROW_BYTES)));
+        script.on(
+                "fill",
+                play -> IntStream.range(0, ROWS_PER_TURN)
+                        .forEach(row -> put(play, play.number() * ROWS_PER_TURN + row, ROW_BYTES)));
         script.on("write", play -> put(play, play.number() * 7919 % rows, 1));
         script.on("count", play -> {
-            List<Value> found = IntStream.range(0, rows).mapToObj(row -> play.delivery.row(key(row))).toList();
+            List<Value> found = IntStream.range(0, rows)
+                    .mapToObj(row -> play.delivery.row(key(row)))
+                    .toList();
             long marks = found.stream().filter(row -> row.bytes().length == 1).count();
             play.returns(counted(found.size(), marks));
         });

@@ -57,7 +57,12 @@ public final class Abandonments {
         return stranded.peek(home, position) != null;
     }
 
-    boolean isRepaired(int kernel) {
+    /** Whether some kernel has been abandoned, and the others have yet to be repaired. */
+    public boolean awaitsRepair() {
+        return kernels.allKeys().stream().anyMatch(key -> !isRepaired((int) key.major()));
+    }
+
+    public boolean isRepaired(int kernel) {
         return Boolean.TRUE.equals(kernels.peek(kernel, 0));
     }
 

@@ -155,6 +155,17 @@ public final class Gate {
         return (MoveFrame.Relayed) standIn.envelope.frame();
     }
 
+    /** The positions that wait for word from a kernel that their frames were relayed to. */
+    public long[] relayedTo(int kernel) {
+        return parked.allKeys().stream()
+                .mapToLong(Key::major)
+                .filter(position -> {
+                    MoveFrame.Relayed relayed = relayed(position);
+                    return relayed != null && relayed.kernel() == kernel;
+                })
+                .toArray();
+    }
+
     /** What a frame that has just left the gate must follow, at the kernel that it is relayed to. */
     public long[] relayedFence(Envelope envelope) {
         return Arrays.stream(envelope.after())

@@ -15,7 +15,7 @@ public final class Position {
     }
 
     /** No frame of a sender's comes after this. */
-    static long last(int sender) {
+    public static long last(int sender) {
         return of(sender, sequence(-1));
     }
 

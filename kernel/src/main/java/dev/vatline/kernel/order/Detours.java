@@ -49,6 +49,13 @@ final class Detours {
     void relay(Envelope envelope, Frame arrived, int next) {
         long position = envelope.position();
         long earlier = envelope.frame() instanceof MoveFrame.Detour detour ? detour.position() : Position.NONE;
+        if (links.isAbandoned(next)) {
+            if (arrived instanceof Call call) {
+                replies.reject(call, Errors.abandoned(next));
+            }
+            finish(position, earlier, lost(MoveFrame.objectOf(arrived)));
+            return;
+        }
         long vat = exports.vatOf(envelope.frame());
         long[] after = Fence.union(gate.relayedFence(envelope), homes.fenceOf(vat));
         UnaryOperator<Frame> detour = inner -> new MoveFrame.Detour(vat, position, inner);
@@ -78,21 +85,18 @@ final class Detours {
     }
 
     void reached(MoveFrame.Reached reached) {
-        homes.learn(reached.object(), reached.home());
-        if (reached.position() == Position.NONE) {
-            return;
+        if (!reached.isStranded()) {
+            homes.learn(reached.object(), reached.home());
         }
-        long earlier = gate.endRelay(reached.position()).earlier();
-        if (reached.isStranded()) {
-            links.strand(reached.position());
+        if (reached.position() != Position.NONE) {
+            finish(reached.position(), gate.endRelay(reached.position()).earlier(), reached);
         }
-        tell(
-                reached.position(),
-                new MoveFrame.Reached(earlier, reached.object(), reached.home(), reached.isStranded()));
-        int sender = Position.sender(reached.position());
-        links.reportPassed(sender);
-        if (sender == self) {
-            retirement.notePassed(self);
+    }
+
+    /** Strands the frames that were relayed to a kernel which has been abandoned. */
+    void abandon(int peer) {
+        for (long position : gate.relayedTo(peer)) {
+            finish(position, gate.endRelay(position).earlier(), lost(Names.NONE));
         }
     }
 
@@ -110,6 +114,23 @@ final class Detours {
             links.post(Names.maker(name), Fence.NONE, false).fill(new MoveFrame.Forget(name));
         }
         return name != null;
+    }
+
+    /** Passes word of a detour's end back to the sender of the frame at a position. */
+    private void finish(long position, long earlier, MoveFrame.Reached end) {
+        if (end.isStranded()) {
+            links.strand(position);
+        }
+        tell(position, new MoveFrame.Reached(earlier, end.object(), end.home(), end.isStranded()));
+        int sender = Position.sender(position);
+        links.reportPassed(sender);
+        if (sender == self) {
+            retirement.notePassed(self);
+        }
+    }
+
+    private MoveFrame.Reached lost(long object) {
+        return new MoveFrame.Reached(Position.NONE, object, self, true);
     }
 
     private void tell(long position, MoveFrame.Reached reached) {

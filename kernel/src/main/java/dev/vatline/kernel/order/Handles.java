@@ -139,7 +139,7 @@ public final class Handles {
     /** Turns a handle to where its object was last heard to be. It must have weight. */
     void steer(Handle handle) {
         int home = homes.hint(handle.name);
-        if (home != Homes.NOWHERE) {
+        if (home != Homes.NOWHERE && !abandonments.has(home)) {
             redirect(handle, home);
         }
     }
@@ -182,6 +182,9 @@ public final class Handles {
         if (home == Homes.NOWHERE) {
             home = copy.home() == self || copy.home() != Names.maker(copy.name()) ? copy.home() : handle.home;
         }
+        if (abandonments.has(home)) {
+            home = abandonments.has(handle.home) ? copy.home() : handle.home;
+        }
         Handle arrived = Handle.of(copy);
         redirect(arrived, home);
         redirect(handle, home);
@@ -195,7 +198,10 @@ public final class Handles {
         }
         handle.prune(links);
         long splice = Position.NONE;
-        if (handle.fence().length > 0 || handle.aside != Position.NONE) {
+        if (handle.followed().length > 0 && abandonments.has(handle.home)) {
+            // Those frames may be lost, and so is this position.
+            splice = Position.last(handle.home) - 1;
+        } else if (handle.followed().length > 0) {
             long ticket = store.fresh(Names.Kind.RECORD);
             emit(handle, Order.ASIDE, new Frame.Close(handle.name, false, ticket, Frame.Reach.MARKER, Via.NONE));
             splice = links.post(home, Fence.NONE, true)

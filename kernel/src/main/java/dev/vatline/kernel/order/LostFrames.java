@@ -4,6 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.link.Envelope;
@@ -41,6 +42,7 @@ public final class LostFrames {
             case Frame.Watch watch -> fail(watch.watcher());
             case Frame.Unseen _ -> replies.fail(Reply.NONE, Errors.outcomeLost());
             case Frame.Resolved resolved -> transit.discard(resolved.answer().copies());
+            case MoveFrame.Told told -> transit.discard(told.answer().copies());
             case Frame.Resolve resolve -> transit.discard(resolve.resolution());
             default -> {}
         }

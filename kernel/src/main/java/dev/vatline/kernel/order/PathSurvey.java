@@ -33,8 +33,11 @@ final class PathSurvey {
     private record Hop(long name, int home) {}
 
     /** @param path null if its holder can send nothing on it */
-    private record Wait(
-            int kernel, long holder, long ticket, @Nullable Hop path) {}
+    private record Wait(int kernel, Key watcher, @Nullable Hop path, Repair repair) {
+        Wait(int kernel, long holder, long ticket, @Nullable Hop path) {
+            this(kernel, new Key(holder, ticket), path, new Repair.Answer(holder, ticket));
+        }
+    }
 
     /** What is left of one holder's old path. */
     private static final class OldPath {
@@ -49,6 +52,8 @@ final class PathSurvey {
         @Nullable
         Hop splice;
     }
+
+    private static final Key NO_WATCHER = new Key(Long.MAX_VALUE, 0);
 
     private final Set<Integer> abandoned;
     private final Map<Long, Optional<Hop>> places = new HashMap<>();
@@ -76,7 +81,18 @@ final class PathSurvey {
         if (entry.isUnresolved()) {
             Handle handle = entry.handle;
             Hop path = handle.weight == 0 ? null : new Hop(handle.name, handle.home);
-            waits.add(new Wait(kernel, entry.ticket == handle.name ? holder : Names.NONE, entry.ticket, path));
+            Wait wait = new Wait(kernel, entry.ticket == handle.name ? holder : Names.NONE, entry.ticket, path);
+            if (entry.origin != Homes.NOWHERE) {
+                // Its answer goes to the kernel where it watched, and from there by way of its vat's birth kernel.
+                boolean isCutOff = entry.origin != kernel
+                        && (abandoned.contains(entry.origin) || abandoned.contains(Names.maker(holder)));
+                wait = new Wait(
+                        kernel,
+                        isCutOff ? NO_WATCHER : wait.watcher,
+                        path,
+                        new Repair.Tell(holder, handle.name, entry.ticket));
+            }
+            waits.add(wait);
         }
     }
 
@@ -131,9 +147,9 @@ final class PathSurvey {
     /** Gives each repair to {@code found}, and returns whether more will be needed once some frames have moved on. */
     boolean finish(Map<Long, LinkSurvey.SeamState> seams, BiConsumer<Integer, Repair> found) {
         for (Wait wait : waits) {
-            boolean isWatched = watchers.contains(new Key(wait.holder, wait.ticket));
+            boolean isWatched = watchers.contains(wait.watcher);
             if (!isWatched || (wait.path != null && endOf(wait.path) == End.LOST_PLACE)) {
-                found.accept(wait.kernel, new Repair.Answer(wait.holder, wait.ticket));
+                found.accept(wait.kernel, wait.repair);
             }
         }
         seams.keySet().forEach(this::oldPath);

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */
 public final class Protocol {
-    final Abandonments abandonments;
+    public final Abandonments abandonments;
     public final Links links;
     public final Seams seams;
     public final Homes homes;
@@ -33,6 +33,7 @@ public final class Protocol {
     public final Sending sending;
     public final LostFrames lostFrames;
     public final Handover handover;
+    final Detours detours;
     public final Router router;
     public final Repairing repairing;
 
@@ -70,16 +71,8 @@ public final class Protocol {
         sending = new Sending(store.kernel(), this, relay);
         lostFrames = new LostFrames(links, transit, places, replies);
         handover = new Handover(links, homes, transit, relay);
-        router = new Router(
-                store.kernel(),
-                new Detours(store.kernel(), gate, this, relay),
-                moves,
-                links,
-                gate,
-                seams,
-                this,
-                forwarding,
-                mailboxes);
+        detours = new Detours(store.kernel(), gate, this, relay);
+        router = new Router(store.kernel(), detours, moves, links, gate, seams, this, forwarding, mailboxes);
         repairing = new Repairing(store, this);
     }
 }

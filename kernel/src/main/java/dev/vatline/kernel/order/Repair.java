@@ -20,6 +20,15 @@ public sealed interface Repair {
      */
     record Close(long place, long ticket, boolean isSpliced) implements Repair {}
 
+    /** As {@link Answer}, for an entry whose vat has moved since it watched. */
+    record Tell(long vat, long promise, long ticket) implements Repair {}
+
+    /** Deletes a ticket that a vat left behind before it was lost. */
+    record Disown(long ticket) implements Repair {}
+
+    /** Turns a reference to where its object has moved, since the way there led through an abandoned kernel. */
+    record Redirect(long holder, long object, int home) implements Repair {}
+
     /** Gives a connection the credit for calls that are lost. */
     record Credit(long vat, int connection, long bytes) implements Repair {}
 

@@ -5,6 +5,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.store.Space;
@@ -28,6 +29,8 @@ public final class Repairing {
     public void abandon(int peer) {
         if (peer != self && protocol.links.abandon(peer)) {
             protocol.retirement.notePassed(peer);
+            protocol.detours.abandon(peer);
+            protocol.router.endStep();
         }
     }
 
@@ -53,6 +56,18 @@ public final class Repairing {
             case Repair.Weight weight -> weigh(weight);
             case Repair.Answer(long holder, long ticket) ->
                 tell(Fence.NONE, new Frame.Resolved(holder, ticket, Answer.of(Errors.outcomeLost())));
+            case Repair.Tell(long vat, long promise, long ticket) ->
+                tell(Fence.NONE, new MoveFrame.Told(vat, promise, ticket, Answer.of(Errors.outcomeLost())));
+            case Repair.Disown(long ticket) -> protocol.transit.forget(ticket);
+            case Repair.Redirect(long holder, long object, int home) -> {
+                protocol.homes.learn(object, home);
+                Entry entry = Names.isPromise(holder) || protocol.homes.isHere(holder)
+                        ? protocol.clists.edit(holder, object)
+                        : null;
+                if (entry != null && entry.isUsable()) {
+                    protocol.handles.steer(entry.handle);
+                }
+            }
             case Repair.Close(long place, long ticket, boolean isSpliced) -> {
                 if (place == Names.NONE || protocol.places.edit(place) != null) {
                     Frame.Reach reach = isSpliced ? Frame.Reach.SEVERED : Frame.Reach.SEAM;

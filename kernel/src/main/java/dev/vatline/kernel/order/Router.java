@@ -105,6 +105,10 @@ public final class Router {
         } while (endReturned() || retirement.sweepOne() || detours.forgetOne());
     }
 
+    private boolean isFromAbandoned(Envelope envelope) {
+        return abandonments.has(Position.sender(envelope.position()));
+    }
+
     private boolean endReturned() {
         Envelope envelope = links.takeReturned();
         if (envelope != null) {
@@ -139,6 +143,7 @@ public final class Router {
 
     private void act(Envelope envelope, @Nullable Frame frame) {
         switch (frame) {
+            case MoveFrame _ when envelope.isStranded() && isFromAbandoned(envelope) -> {}
             case MoveFrame move -> actOnMove(move);
             case Call call -> call(call, envelope.isStranded());
             case Frame.Count count -> count(count);

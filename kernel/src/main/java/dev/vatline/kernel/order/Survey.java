@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -61,8 +62,11 @@ public final class Survey extends Tally {
     private final Map<Long, Integer> homes = new HashMap<>();
     private final Set<Long> endingVats = new HashSet<>();
     private final Set<Long> admittedTickets = new HashSet<>();
-    private final Map<Key, Long> uncreditedBytes = new TreeMap<>();
+    private final Map<Long, Integer> ownedTickets = new TreeMap<>();
+    private final Set<Long> usedTickets = new HashSet<>();
+    private final Map<Charge, Long> uncreditedBytes = new LinkedHashMap<>();
     private final List<Grip> grips = new ArrayList<>();
+    private final List<Grip> routes = new ArrayList<>();
 
     /** Each position that something follows, by its home. */
     private final Set<Key> followed = new HashSet<>();
@@ -96,11 +100,16 @@ public final class Survey extends Tally {
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
         Space.CONNECTIONS.forEach(
                 rows,
-                (key, in) -> uncreditedBytes.merge(key, Connections.Connection.read(in).undeliveredBytes, Long::sum));
+                (key, in) -> uncreditedBytes.merge(
+                        new Charge(id, key.major(), (int) key.minor(), 0),
+                        Connections.Connection.read(in).undeliveredBytes,
+                        Long::sum));
         Space.TICKETS.forEach(rows, (key, in) -> {
             admittedTickets.add(key.major());
-            if (Ticket.read(in) instanceof Ticket.Loose(Copy.OfPromise copy)) {
-                paths.copy(id, copy);
+            switch (Ticket.read(in)) {
+                case Ticket.Loose(Copy.OfPromise copy) -> paths.copy(id, copy);
+                case Ticket.Owned _ -> ownedTickets.put(key.major(), id);
+                case Ticket.Answered _ -> {}
             }
         });
         return links.abandonedBy(id).keySet().equals(abandoned);
@@ -109,6 +118,9 @@ public final class Survey extends Tally {
     /** Ends the survey. Stranded references are renewed if {@code renews} says so, and always if a host has them. */
     public Findings finish(boolean renews) {
         links.underWay().forEach(this::underWay);
+        routes.forEach(this::redirect);
+        ownedTickets.keySet().removeAll(usedTickets);
+        ownedTickets.forEach((ticket, id) -> add(id, new Repair.Disown(ticket)));
         boolean mustWait = weigh();
         mustWait |= paths.finish(links.seams(), this::add);
         for (int id : lastBatches.keySet()) {
@@ -121,7 +133,7 @@ public final class Survey extends Tally {
         boolean isLast = !mustWait && repairs.isEmpty();
         uncreditedBytes.forEach((key, bytes) -> {
             if (bytes > 0) {
-                add(Names.maker(key.major()), new Repair.Credit(key.major(), (int) key.minor(), bytes));
+                add(key.kernel(), new Repair.Credit(key.vat(), key.connection(), bytes));
             }
         });
         for (int id : lastBatches.keySet()) {
@@ -176,6 +188,11 @@ public final class Survey extends Tally {
     void count(Key key, Entry entry) {
         super.count(key, entry);
         Handle handle = entry.handle;
+        if (entry.isUnresolved()) {
+            usedTickets.add(entry.ticket);
+        } else if (Names.kind(handle.name) == Names.Kind.OBJECT && entry.isUsable() && !abandoned.isEmpty()) {
+            routes.add(new Grip(kernel, key.major(), handle, false));
+        }
         if (entry.isUnresolved() && (entry.calls > 0 || entry.inheritance != null)) {
             paths.holder(entry.ticket);
         }
@@ -207,8 +224,9 @@ public final class Survey extends Tally {
     private void underWay(Envelope envelope) {
         kernel = envelope.receiver();
         follow(kernel, envelope.after());
-        paths.frame(kernel, envelope.frame(), false);
-        switch (envelope.frame()) {
+        Frame frame = MoveFrame.inside(envelope.frame());
+        paths.frame(kernel, frame, false);
+        switch (frame) {
             case Call call -> {
                 waiting(call);
                 call.steps().toList().forEach(parcel -> arriving(parcel.copies()));
@@ -223,6 +241,11 @@ public final class Survey extends Tally {
             case Frame.Resolve(long _, Answer answer) -> arriving(answer.copies());
             case Frame.Resolve(long _, Resolution.Onward onward) -> count(Handle.of(onward));
             case Frame.Credit credit -> charge(credit.charge());
+            case MoveFrame.Told told -> {
+                paths.answer(told.ticket() == told.promise() ? told.vat() : Names.NONE, told.ticket());
+                arriving(told.answer().copies());
+            }
+            case MoveFrame.Forget(long name) -> usedTickets.add(name);
             case MoveFrame _ -> {}
             case Frame.Splice _, Frame.Unseen _, Frame.Stranded _, Frame.Renew _ -> {}
         }
@@ -241,7 +264,8 @@ public final class Survey extends Tally {
 
     private void change(long name, long change, Envelope envelope) {
         hold(name, -change);
-        if (change > 0 && name != Names.NONE) {
+        // A position means something only at its own receiver, which an object may have left.
+        if (change > 0 && name != Names.NONE && homes.getOrDefault(name, kernel) == kernel) {
             additions.merge(name, Fence.of(envelope.position()), Via::join);
             addedWeight.merge(name, change, Long::sum);
         }
@@ -249,7 +273,8 @@ public final class Survey extends Tally {
 
     private void charge(@Nullable Charge charge) {
         if (charge != null) {
-            uncreditedBytes.merge(new Key(charge.vat(), charge.connection()), -charge.bytes(), Long::sum);
+            uncreditedBytes.merge(
+                    new Charge(charge.kernel(), charge.vat(), charge.connection(), 0), -charge.bytes(), Long::sum);
         }
     }
 
@@ -274,6 +299,19 @@ public final class Survey extends Tally {
             }
         }
         return mustWait;
+    }
+
+    /** A handle with an old home finds its object by way of that, of the object's maker and of its vat's birth kernel. */
+    private void redirect(Grip grip) {
+        long object = grip.handle.name;
+        Integer home = homes.get(object);
+        if (home != null
+                && home != grip.handle.home
+                && (abandoned.contains(grip.handle.home)
+                        || abandoned.contains(Names.maker(object))
+                        || abandoned.contains(Names.maker(vatOf(object, object))))) {
+            add(grip.kernel, new Repair.Redirect(grip.holder, object, home));
+        }
     }
 
     /** Returns whether the reference stays broken. */

@@ -28,6 +28,7 @@ public sealed class Tally permits Survey {
     private final Map<Long, Long> vatOfObject = new HashMap<>();
     private final List<String> problems = new ArrayList<>();
     private final Set<Integer> abandonedKernels = new HashSet<>();
+    private final Set<Long> departed = new HashSet<>();
 
     public void expectRest(Rows rows) {
         for (Space busy : List.of(Space.AGENDA, Space.OUTBOXES, Space.PARKED, Space.LINGERING, Space.PACES)) {
@@ -37,6 +38,7 @@ public sealed class Tally permits Survey {
 
     public void read(Rows rows) {
         Space.ABANDONED.forEach(rows, (key, _) -> abandonedKernels.add((int) key.major()));
+        Space.DEPARTED_OBJECTS.forEach(rows, (key, _) -> departed.add(key.major()));
         Space.EXPORTS.forEach(rows, (key, in) -> {
             Export export = Export.read(in);
             vatOfObject.put(key.major(), export.vat);
@@ -107,7 +109,7 @@ public sealed class Tally permits Survey {
 
     public List<String> problems() {
         counts.forEach((name, excess) -> expect(
-                excess == 0 || (!Names.isPromise(name) && abandonedKernels.contains(Names.maker(name))),
+                excess == 0 || (!Names.isPromise(name) && mayBeLost(name)),
                 name,
                 "has handles that weigh " + excess + " more than its count"));
         tickets.forEach(
@@ -147,13 +149,19 @@ public sealed class Tally permits Survey {
         mentions.merge(key, (entry.kept > 0 ? 1 : 0) - entry.mentions, Long::sum);
         if (entry.outcome != null) {
             mention(key.major(), Names.NONE, entry.outcome.references());
-        } else if (entry.isUnresolved() && entry.ticket != key.minor()) {
+        } else if (entry.isUnresolved() && entry.ticket != key.minor() && !abandonedKernels.contains(entry.origin)) {
             tickets.merge(entry.ticket, 1L, Long::sum);
         }
     }
 
     void count(Handle handle) {
         hold(handle.name, handle.weight + (handle.refill == Position.NONE ? 0 : Handles.REFILL_WEIGHT));
+    }
+
+    private boolean mayBeLost(long name) {
+        return !vatOfObject.containsKey(name)
+                && (abandonedKernels.contains(Names.maker(name))
+                        || (!abandonedKernels.isEmpty() && departed.contains(name)));
     }
 
     private void expect(boolean holds, long name, String otherwise) {

@@ -11,6 +11,7 @@ import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.MoveIn.Phase;
 import java.util.List;
 import java.util.Objects;
@@ -110,15 +111,43 @@ final class Arriving {
     }
 
     boolean wantsPage(MoveIn move) {
-        return move.phase == Phase.DISCARDING || move.phase == Phase.RELEASING;
+        return switch (move.phase) {
+            case RECEIVING -> protocol.abandonments.has(move.source);
+            case SETTLING -> protocol.abandonments.isRepaired(move.source);
+            case DISCARDING, RELEASING -> true;
+        };
     }
 
     void turnPage(MoveIn peeked) {
         MoveIn move = moves.arriving.edit(peeked.vat);
+        if (move.phase == Phase.RECEIVING) {
+            move.phase = Phase.DISCARDING;
+            rows.walk(move.vat, VatRows.WAITING, new RowWalk(), Long.MAX_VALUE, key -> dropWaiting(move.vat, key));
+        } else if (move.phase == Phase.SETTLING) {
+            settled(move.vat);
+        }
         boolean isCleared = move.phase != Phase.DISCARDING || rows.clear(move.vat, move.walk, false);
         if (isCleared && !protocol.retirement.reviewKept(move.vat)) {
             moves.arriving.remove(move.vat);
         }
+    }
+
+    /** The source was abandoned while it handed this over, so the vat is lost. */
+    private long dropWaiting(long vat, byte[] bytes) {
+        Key key = Key.of(bytes);
+        boolean isTried = rows.isTriedCall(vat, bytes);
+        switch (store.tableOf(Space.of(bytes)).remove(key.major(), key.minor())) {
+            case Mail.Delivery(Call call) -> protocol.replies.reject(call, Errors.vatEnded());
+            case Call call
+            when isTried -> {
+                protocol.transit.discard(call.steps().rest());
+                protocol.replies.fail(call.reply(), Errors.vatEnded());
+            }
+            case Call call -> protocol.replies.reject(call, Errors.vatEnded());
+            case Mail.Told told -> protocol.transit.discard(told.answer().copies());
+            case null, default -> {}
+        }
+        return 0;
     }
 
     private MoveIn write(long vat, List<CopiedRow> copies) {

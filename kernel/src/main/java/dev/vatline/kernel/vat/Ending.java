@@ -71,7 +71,7 @@ final class Ending {
             Arrays.stream(saved).forEach(id -> continuations.drop(vat, id));
             return true;
         }
-        long[] objects = heap.objects(vat, STEP_ROWS);
+        long[] objects = heap.objects(vat, 0, STEP_ROWS);
         for (long object : objects) {
             if (heap.removeRows(vat, object)) {
                 return true;

@@ -65,9 +65,9 @@ final class Heap {
         clists.replace(vat, object, states.remove(vat, object), null);
     }
 
-    /** Up to {@code limit} of the objects that a vat has. */
-    long[] objects(long vat, int limit) {
-        return states.minors(vat, 0, limit);
+    /** Up to {@code limit} of the objects that a vat has, from {@code first} up. */
+    long[] objects(long vat, long first, int limit) {
+        return states.minors(vat, first, limit);
     }
 
     @Nullable

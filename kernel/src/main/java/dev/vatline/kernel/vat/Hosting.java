@@ -73,7 +73,7 @@ public final class Hosting {
         scheduler = new Scheduler(vats, heap, continuations, pacing, turns, parking, sessions, moves, protocol);
 
         VatRows vatRows = new VatRows(store, settings, heap, continuations, parking, protocol);
-        RowShipping shipping = new RowShipping(store, vats, vatRows, continuations, pacing, parking, protocol);
+        RowShipping shipping = new RowShipping(store, vats, vatRows, continuations, pacing, protocol);
         moving = new Moving(
                 store.kernel(),
                 vats,

@@ -63,6 +63,10 @@ final class Leaving {
             protocol.places.settle(promise, Errors.moveFailed("it has ended, or is a client's session"));
         } else if (target == store.kernel()) {
             protocol.places.settle(promise, Outcome.Data.NOTHING);
+        } else if (protocol.abandonments.has(Names.maker(vat)) || protocol.abandonments.awaitsRepair()) {
+            protocol.places.settle(
+                    promise,
+                    Errors.moveFailed("the kernel that made it has been abandoned, or one is being abandoned now"));
         } else {
             moves.leaving.add(vat, new MoveOut(vat, vats.nameOf(vat), store.fresh(Names.Kind.RECORD), target, promise));
         }
@@ -88,6 +92,9 @@ final class Leaving {
 
     /** When a move next has a step to take, other than a page, by the steady clock. */
     long dueMillis(MoveOut move) {
+        if (move.canBeGivenUp() && isHopeless(move)) {
+            return nowMillis;
+        }
         long patienceMillis = times(move).heardMillis + PATIENCE_MILLIS;
         return switch (move.phase) {
             case WAITING -> moves.arriving.has(move.vat) ? patienceMillis : times(move).offerMillis;
@@ -106,7 +113,9 @@ final class Leaving {
 
     /** Takes any step that is due. It may send frames to this kernel. */
     void advance(MoveOut peeked) {
-        if (peeked.canBeGivenUp() && nowMillis >= times(peeked).heardMillis + PATIENCE_MILLIS) {
+        if (peeked.canBeGivenUp() && isHopeless(peeked)) {
+            giveUp(edit(peeked), "a kernel that it needs has been abandoned");
+        } else if (peeked.canBeGivenUp() && nowMillis >= times(peeked).heardMillis + PATIENCE_MILLIS) {
             giveUp(
                     edit(peeked),
                     moves.arriving.has(peeked.vat)
@@ -124,11 +133,16 @@ final class Leaving {
                 case COPYING -> {
                     move.enter(Phase.STOPPED);
                     vats.noteBacklog(vats.edit(move.vat), false);
+                    shipping.sendQueueHeads(move);
                     shipping.sendWaiting(move);
                 }
                 case STOPPED -> shipping.sendWaiting(move);
                 case SETTLING -> {
-                    protocol.homes.stopPointing(move.vat);
+                    if (move.isRecorded) {
+                        protocol.homes.stopPointing(move.vat);
+                    } else {
+                        protocol.places.settle(move.promise, Outcome.Data.NOTHING);
+                    }
                     finish(move, Step.SETTLED);
                 }
                 case OFFERED, CLEARING -> {}
@@ -181,9 +195,14 @@ final class Leaving {
     }
 
     private boolean isSettled(MoveOut move) {
-        return move.isRecorded
+        return (move.isRecorded || isHopeless(move))
                 && Arrays.stream(move.unpassed)
                         .allMatch(last -> protocol.links.passed(Position.sender(last)) >= Position.sequence(last));
+    }
+
+    /** Whether its birth kernel will never record it. Past the cut, this kernel must then point to the target for good. */
+    private boolean isHopeless(MoveOut move) {
+        return protocol.abandonments.has(move.target) || protocol.abandonments.has(Names.maker(move.vat));
     }
 
     private void giveUp(MoveOut move, String reason) {

@@ -1,16 +1,18 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
 /** The moves that this kernel is the source or the target of, and what they mean for the rest of it. */
-final class MoveTables {
+public final class MoveTables {
     /** The moves in one direction, by vat. There are few, so their keys stay in memory. */
     static final class ByVat<V> {
         final Table<V> table;
@@ -53,6 +55,17 @@ final class MoveTables {
     MoveTables(Store store) {
         leaving = new ByVat<>(store.table(Space.LEAVING_VATS, MoveOut::write, MoveOut::read));
         arriving = new ByVat<>(store.table(Space.ARRIVING_VATS, MoveIn::write, MoveIn::read));
+    }
+
+    /** Whether a kernel's rows include a copy of a vat, or lack some of what waits for one. They then cannot be counted. */
+    public static boolean hasVatInTwoKernels(Rows rows) {
+        List<Boolean> found = new ArrayList<>();
+        Space.ARRIVING_VATS.forEach(rows, (_, in) -> found.add(MoveIn.read(in).isCopy()));
+        Space.LEAVING_VATS.forEach(rows, (_, in) -> {
+            MoveOut move = MoveOut.read(in);
+            found.add(move.phase == MoveOut.Phase.STOPPED || move.phase == MoveOut.Phase.CLEARING);
+        });
+        return found.contains(true);
     }
 
     boolean isEmpty() {

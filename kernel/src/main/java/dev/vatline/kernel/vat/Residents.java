@@ -1,6 +1,7 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +28,10 @@ final class Residents {
             key.tag();
             return new Delivery.Resident.Session(vat.id, key.text(), vat.name);
         }
-        // A vat's first object is named just before the vat is, and all its others later.
-        long[] first = vat.isEnding || vat.isSession || vat.name.isEmpty() ? new long[0] : heap.objects(vat.id, 1);
+        // A vat's first object is named just before the vat is, and the others that its birth kernel makes later.
+        long[] first = vat.isEnding || vat.isSession || vat.name.isEmpty()
+                ? new long[0]
+                : heap.objects(vat.id, Names.of(Names.maker(vat.id), 0, Names.Kind.RECORD), 1);
         return first.length > 0 && first[0] < vat.id
                 ? new Delivery.Resident.Named(
                         vat.id, vat.name, vat.program, first[0], Objects.requireNonNull(heap.state(vat.id, first[0])))

@@ -24,7 +24,7 @@ final class RowShipping {
     private final VatRows rows;
     private final Continuations continuations;
     private final Pacing pacing;
-    private final Parking parking;
+
     private final Protocol protocol;
 
     /** The continuations that keep a chain with promises in it. Like waiting calls, they cannot go as plain rows. */
@@ -33,20 +33,14 @@ final class RowShipping {
     private final List<CopiedRow> unsent = new ArrayList<>();
     private long unsentBytes;
 
-    RowShipping(
-            Store store,
-            Vats vats,
-            VatRows rows,
-            Continuations continuations,
-            Pacing pacing,
-            Parking parking,
-            Protocol protocol) {
+    RowShipping(Store store, Vats vats, VatRows rows, Continuations continuations, Pacing pacing, Protocol protocol) {
+
         this.store = store;
         this.vats = vats;
         this.rows = rows;
         this.continuations = continuations;
         this.pacing = pacing;
-        this.parking = parking;
+
         this.protocol = protocol;
         chains = store.table(Space.LEAVING_CHAINS, (_, out) -> out.flag(true), in -> in.flag());
     }
@@ -64,6 +58,12 @@ final class RowShipping {
 
     void sendChanges(MoveOut move, List<byte[]> keys) {
         keys.forEach(key -> copy(move, key));
+        flush(move);
+    }
+
+    /** Sends ahead the rows through which a target finds waiting calls, in case it must discard those. */
+    void sendQueueHeads(MoveOut move) {
+        rows.walk(move.vat, List.of(Space.STALLS, Space.PACES), new RowWalk(), Long.MAX_VALUE, key -> copy(move, key));
         flush(move);
     }
 
@@ -140,7 +140,7 @@ final class RowShipping {
         }
         long sizeBytes = switch (Objects.requireNonNull(store.tableOf(space).peek(key.major(), key.minor()))) {
             case Mail.Delivery(Call call) -> send(move, bytes, call, false);
-            case Call call -> send(move, bytes, call, space == Space.STALLED_CALLS && isTried(move.vat, key));
+            case Call call -> send(move, bytes, call, rows.isTriedCall(move.vat, bytes));
             case Mail.Told told -> {
                 move.last = protocol.handover.send(move.target, move.last, bytes, told);
                 yield told.answer().sizeBytes();
@@ -149,11 +149,6 @@ final class RowShipping {
         };
         store.tableOf(space).remove(key.major(), key.minor());
         return sizeBytes;
-    }
-
-    private boolean isTried(long vat, Key call) {
-        Parking.Stall stall = parking.stallOf(vat, call.major());
-        return stall.isCallTried && stall.calls.head() == call.minor();
     }
 
     private long send(MoveOut move, byte[] key, Call call, boolean isFirstAdopted) {

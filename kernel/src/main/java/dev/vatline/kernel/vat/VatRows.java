@@ -121,6 +121,15 @@ final class VatRows {
         return keys;
     }
 
+    /** Whether a key is that of a stalled call whose first references the vat has adopted. */
+    boolean isTriedCall(long vat, byte[] key) {
+        if (Space.of(key) != Space.STALLED_CALLS) {
+            return false;
+        }
+        Parking.Stall stall = parking.stallOf(vat, Key.of(key).major());
+        return stall.isCallTried && stall.calls.head() == Key.of(key).minor();
+    }
+
     CopiedRow read(byte[] key) {
         Space space = Space.of(key);
         return new CopiedRow(

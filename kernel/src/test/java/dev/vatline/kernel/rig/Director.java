@@ -207,13 +207,11 @@ final class Director {
         }
         if (rig.strikes(Weather.FREEZES, 20)) {
             int from = rig.dice.nextInt(plan.kernels());
-            rig.clock.after(
-                    rig.dice.nextLong(spanMillis),
-                    () -> {
-if (rig.strikes(Weather.FREEZES, 100)) {
-rig.network.freeze(from, rig.dice.nextInt(plan.kernels()), LONG_FREEZE_MILLIS);
-}
-});
+            rig.clock.after(rig.dice.nextLong(spanMillis), () -> {
+                if (rig.strikes(Weather.FREEZES, 100)) {
+                    rig.network.freeze(from, rig.dice.nextInt(plan.kernels()), LONG_FREEZE_MILLIS);
+                }
+            });
         }
     }
 

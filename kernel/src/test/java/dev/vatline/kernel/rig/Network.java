@@ -1,6 +1,7 @@
 package dev.vatline.kernel.rig;
 
 import java.util.Arrays;
+
 /** Carries packets between kernels: in a fixed time, or as badly as the weather allows. */
 public final class Network {
     public static final long DELAY_MILLIS = 40;
@@ -36,11 +37,12 @@ public final class Network {
     }
 
     long frozenMillis() {
-long lastMillis = Arrays.stream(clearAtMillis).flatMapToLong(Arrays::stream).max().orElseThrow();
-return Math.max(0, lastMillis - rig.clock.steadyMillis());
-}
+        long lastMillis =
+                Arrays.stream(clearAtMillis).flatMapToLong(Arrays::stream).max().orElseThrow();
+        return Math.max(0, lastMillis - rig.clock.steadyMillis());
+    }
 
-void send(int from, int to, byte[] packet) {
+    void send(int from, int to, byte[] packet) {
         packets++;
         bytes += packet.length;
         if (rig.strikes(Weather.LOSS, 10)) {

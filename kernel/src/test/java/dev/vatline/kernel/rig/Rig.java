@@ -69,11 +69,11 @@ public final class Rig {
     public void lull() {
         boolean wasCalm = calm;
         calm = true;
-if (has(Weather.MOVES)) {
-// A timer that is nearly due would be polled for all of a long freeze.
-clock.runFor(network.frozenMillis());
-}
-clock.stopWall(true);
+        if (has(Weather.MOVES)) {
+            // A timer that is nearly due would be polled for all of a long freeze.
+            clock.runFor(network.frozenMillis());
+        }
+        clock.stopWall(true);
         long commits;
         boolean wasStill;
         do {

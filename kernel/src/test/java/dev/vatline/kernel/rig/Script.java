@@ -69,11 +69,11 @@ public final class Script {
     }
 
     /** Starts to move a vat, and returns the promise of its arrival. */
-public long move(long root, int from, int to) {
-return client.call(Names.host(from), Registry.move(root, to));
-}
+    public long move(long root, int from, int to) {
+        return client.call(Names.host(from), Registry.move(root, to));
+    }
 
-public void settle() {
+    public void settle() {
         rig.clock.runFor(1000);
         rig.lull();
     }
