@@ -19,6 +19,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Flow control](flow-control.md) | Grants, one window and one fair queue, in place of 22 mechanisms |
 | [Recovery](recovery.md) | The collapse after a cut, reproduced and taken apart in the simulator |
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
+| [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |
 
 ## The log
 
@@ -41,6 +42,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
 | [Funnels](funnels.md) | One popular account among 600 machines |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
+| [Placing by load](placement.md) | Telling a slow machine from a hot kernel, and five ways to move too much |
 | [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
 | [Backup](backup.md) | One consistent cut across all kernels |

@@ -1,0 +1,53 @@
+# Placing by load
+
+**The problem.** Leaders were spread by count. A ten-hop chain meets ten machines, so one slow machine set everyone's p99. After a drain, one node
+led every kernel that had work. On 600 machines, the map's leader and a region's three hottest kernels were on the same few nodes, because
+founding gives each kernel the next two nodes as followers.
+
+## What is measured
+
+Busy time alone cannot tell a slow machine from a hot kernel, and the two need opposite answers: leave the first, and leave the second alone.
+
+| Option | Verdict |
+|---|---|
+| Commit or turn times | They rise in both cases. And a node that has lost its leads no longer shows that it is slow, so it gets them back. Not built. |
+| The cost of a turn, against the region's | It differs more between programs, and with batching, than between machines. Not built. |
+| **A probe on the control loop** | Chosen. Ten times a second it notes whether its timer was late, and times 20 µs of arithmetic. It needs no load, and so goes on after the node is emptied. |
+
+Both figures are needed. A throttled or shared machine is late but computes at full speed, and a slow processor is never late.
+
+A kernel's work is its time in packets, turns and seals. That leaves out sockets and syncs: at the peak's share it is about 0.1 of a core, on a node that
+uses 0.44. A follower is not measured, and counts as a third of its leader. That predicts 1.4 times the mean for a node that leads two of three kernels, and
+`bench balance slow` measured 1.43.
+
+Nodes smooth their own figures, and report about 25 bytes with the check-in that they already sent. The first plan kept the history at the map's leader. A new
+leader would then have known nothing, and its first act would have been to even the counts again, back onto the slow node.
+
+## The rule
+
+Each loop has a load: its kernels' work, times its node's slowness, plus the share of time for which a slow node is absent. A loop that is 15% over its
+region's mean gives away one lead or replica, if the loop that gains stays 10% below where the giver was. Each move lowers the sorted list of loads, so
+there is no cycle, and where all are overloaded nothing qualifies. Hot kernels and the map part by the same rule, since following a hot kernel is load.
+
+## What failed
+
+| What was seen | Where | Rule now |
+|---|---|---|
+| Equal kernels measured with 30% of noise moved, and then moved back. | A model of the planner | A report has the range of its last five periods, and the gain must exceed it. No threshold has to fit the noise. |
+| Evening the leads and evening the replicas undid each other every second, once load forbade the move that would have satisfied both. | Seed 3 of the model's random loads | Evening the replicas may not make the leads less even. |
+| After a region's cut healed, the hot node looked half as fast as the others, and lost its lead in the middle of its backlog. Its own threads had slowed the probe. | `RegionCutTest` | A period in which the process used three quarters of its cores can only improve its speed. Nothing moves for load in the 20 s after a region returns. |
+| A hot kernel was handed over twice in 20 s, and its p99 went from 110 to 630 ms. Each follower had a little less else to do. | `sim cut` with more ordinary traffic | A loop's heaviest replica stays, and the others leave. |
+| When a cluster was doubled, working kernels went to nodes that had compiled nothing. The median chain took 1.7 s, on an overloaded test machine. | `bench balance grow` | The same rule. New nodes get followers, and then vats, one at first. |
+
+A wrong measurement can still make a move that does not help. So a kernel rests for 15 s after a move, and twice as long after each further one. In the model,
+a node that looks slow whenever it leads causes at most ten moves in an hour.
+
+An idle processor may lower its clock, which would make a new node look slow and keep it idle for good. So only a node with work can become slow by
+its arithmetic. That was reasoned, and not seen: the test machines do not scale their clocks.
+
+## Left as it is
+
+In the simulator, a hand-over from a slow node added 37 ms to a call. Copying a replica added up to 130 ms to the kernel that the receiving node leads,
+because the newcomer takes a whole window of old log on that kernel's loop. That is why a slow follower is replaced only after half a minute.
+
+A slow disk is not measured. A commit needs any two of three, so one does not show in chains.
