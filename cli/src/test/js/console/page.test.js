@@ -40,6 +40,7 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
   await page.getByLabel("A token").waitFor({ state: "hidden" });
   await page.locator(".tile", { hasText: /^Turns a second[1-9]/ }).waitFor();
   await page.locator(".tile", { hasText: /^Commit, median[0-9.]+ m?s/ }).waitFor();
+  await page.locator("#busiest").getByText("boston").waitFor();
   assert.deepEqual(await page.locator(".region strong").allTextContents(), ["eu", "us", "asia"]);
 
   await page.getByRole("button", { name: "Trace the next requests" }).click();
@@ -95,6 +96,9 @@ test("it stays usable at 600 nodes", async (t) => {
   assert.deepEqual((await names()).slice(0, 2), ["eu-78", "asia-32"]);
   assert.equal(await page.locator(".squares button").count(), 600);
   assert.equal(await page.locator("#backlogs td").first().textContent(), "<img src=x onerror=alert(1)>");
+  assert.equal(await page.locator("#busiest td").first().textContent(), "<b>vat-599");
+  await page.getByLabel("Rank vats by").selectOption("By calls");
+  assert.equal(await page.locator("#busiest td").first().textContent(), "<b>vat-0");
   assert.ok((await page.locator("*").count()) < 2000);
   await photograph(page, "console-600");
 

@@ -2,6 +2,7 @@ package dev.vatline.cli.web;
 
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Census;
+import dev.vatline.kernel.VatLoad;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.ClockReport;
@@ -98,7 +99,10 @@ final class MadeUpCluster {
                         0,
                         Usage.NONE),
                 new ClockReport(true, 0, List.of()),
-                Activity.NONE);
+                new Activity(
+                        List.of(new Activity.Busy(
+                                id, new VatLoad(id, "<b>vat-" + id, 10L * (NODES - id), 1_000_000L * id, 1000))),
+                        List.of()));
     }
 
     private static ReplicaReport replica(int kernel, @Nullable Census census) {

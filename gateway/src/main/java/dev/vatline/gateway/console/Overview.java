@@ -28,7 +28,8 @@ public record Overview(
         List<String> problems,
         List<Long> commitBoundsMicros,
         List<Row> nodes,
-        List<Queued> backlogs) {
+        List<Queued> backlogs,
+        LoadView load) {
     private static final int MAX_LISTED = 50;
 
     /** One node. Its vitals are null if it did not answer. */
@@ -67,7 +68,8 @@ public record Overview(
                         .flatMap(node -> node.backlogs().stream().map(backlog -> queued(map, node, backlog)))
                         .sorted(Comparator.comparingLong(Queued::bytes).reversed())
                         .limit(MAX_LISTED)
-                        .toList());
+                        .toList(),
+                LoadView.of(reports, health));
     }
 
     private static Row row(Member node, @Nullable NodeReport report) {

@@ -16,6 +16,8 @@
  * @property {Record<string, number>} tables
  */
 /** @typedef {{source: string, node: string, target: string, bytes: number, state: string}} Backlog */
+/** @typedef {{name: string, kernel: number, node: string, callsPerSecond: number, cores: number}} Busy */
+/** @typedef {{atMillis: number, what: string, from: string, to: string, reason: string}} Moved */
 /**
  * @typedef {object} Overview
  * @property {string} cluster
@@ -26,6 +28,7 @@
  * @property {number[]} commitBoundsMicros
  * @property {Machine[]} nodes
  * @property {Backlog[]} backlogs
+ * @property {{byTime: Busy[], byCalls: Busy[], moves: Moved[]}} load
  */
 /** @typedef {{id: string, session: string, node: string, startMillis: number}} Listed */
 /**

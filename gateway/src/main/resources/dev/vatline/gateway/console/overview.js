@@ -2,6 +2,7 @@
 /** @import {Rated, Rates} from "./rates.js" */
 import { find, html, note, svg, table } from "./dom.js";
 import { bytes, count, counted, time } from "./format.js";
+import { showLoad } from "./load.js";
 import { commitMicros, sum, total } from "./rates.js";
 
 const HISTORY_READINGS = 90;
@@ -20,6 +21,7 @@ export function showOverview(overview, nodes) {
   showTiles(overview.commitBoundsMicros, total(nodes));
   showBacklogs(overview);
   showTables(nodes);
+  showLoad(overview);
 }
 
 /** @param {Overview} overview */
