@@ -3,7 +3,7 @@ package dev.vatline.kernel.link;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,18 +48,12 @@ public final class LinkSurvey {
             Seams.Seam seam = Seams.Seam.read(in);
             seams.put(key.major(), new SeamState(kernel, seam.isClosed, seam.expectsSplice, seam.hasSpliced));
         });
-        Map<Long, ByteArrayOutputStream> large = new HashMap<>();
-        Space.LEAVING_CHUNKS.forEach(
-                rows,
-                (key, in) -> large.computeIfAbsent(key.major(), _ -> new ByteArrayOutputStream())
-                        .writeBytes(Objects.requireNonNull(
-                                rows.get(Key.toBytes(Space.LEAVING_CHUNKS, key.major(), key.minor())))));
+
         Space.OUTBOXES.forEach(rows, (key, in) -> {
             int peer = (int) key.major();
             if (!gone.containsKey(peer)) {
                 Bundle bundle = Bundle.read(in);
-                ByteArrayOutputStream parts = large.get(Position.of(peer, bundle.firstSequence()));
-                byte[] bytes = parts == null ? bundle.inline() : parts.toByteArray();
+                byte[] bytes = bytesOf(peer, bundle, rows);
                 unacknowledged.addAll(
                         new Chunk(bundle.firstSequence(), bundle.frames(), 0, 1, bytes).open(bytes, kernel, peer));
             }
@@ -93,6 +87,15 @@ public final class LinkSurvey {
     public boolean isLostOrStranded(int home, long position) {
         return strandedAt(home).contains(new Key(home, position))
                 || (abandonedBy(home).containsKey(Position.sender(position)) && !hasArrived(home, position));
+    }
+
+    private static byte[] bytesOf(int peer, Bundle bundle, Rows rows) {
+        ByteBuffer whole = ByteBuffer.allocate(bundle.sizeBytes()).put(bundle.inline());
+        for (int index = 0; whole.hasRemaining(); index++) {
+            whole.put(Objects.requireNonNull(
+                    rows.get(Key.toBytes(Space.LEAVING_CHUNKS, Position.of(peer, bundle.firstSequence()), index))));
+        }
+        return whole.array();
     }
 
     private boolean hasArrived(int receiver, long position) {
