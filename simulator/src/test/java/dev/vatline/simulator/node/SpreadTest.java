@@ -2,6 +2,9 @@ package dev.vatline.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.SimulatedNode;
@@ -21,6 +24,17 @@ class SpreadTest {
     private static final int WEST_KERNEL = 3;
     private static final int SOUTH_KERNEL = 7;
 
+    interface Maker extends Remote {
+        Tally make();
+    }
+
+    static final class Workshop extends Durable<Void> implements Maker {
+        @Override
+        public Tally make() {
+            return new Traffic.Counter();
+        }
+    }
+
     private final World world = World.plan().spreadReplicas().start();
     private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
             .client();
@@ -38,9 +52,26 @@ class SpreadTest {
     }
 
     @Test
+    void aPreviewedReferenceWorksThoughItsLeaderIsLostBeforeTheCommit() {
+        Maker maker = client.await(client.create("maker", Maker.class, Blueprint.of(Workshop.class).onKernel(SOUTH_KERNEL)));
+        world.settle();
+        SimulatedNode leader = world.leaderOf(0);
+        Tally previewed = client.await(maker.make());
+
+        world.network().partition(List.of(leader.host()), List.of(holderOf(0, "west").host(), holderOf(0, "south").host()));
+        leader.destroy();
+        // The client finds the next leader before that one can hear the outcome again.
+        List<SimulatedNode> makers = Stream.of("east", "west", "south").map(region -> holderOf(SOUTH_KERNEL, region)).toList();
+        makers.forEach(SimulatedNode::pause);
+        world.after(Duration.ofSeconds(5), () -> makers.forEach(SimulatedNode::resume));
+
+        assertThat(client.await(previewed.count(1))).isEqualTo(1);
+    }
+
+    @Test
     void theLeaderReleasesWhatItsFollowerCannot() {
         timeCall();
-        followerOf(WEST_KERNEL, "south").pause();
+        holderOf(WEST_KERNEL, "south").pause();
 
         assertThat(timeCall()).as("at first").isLessThan(500);
         world.run(Duration.ofSeconds(2));
@@ -50,7 +81,7 @@ class SpreadTest {
     @Test
     void aFollowerThatIsCutFromItsNeighbourIsGoneAround() {
         timeCall();
-        Host follower = followerOf(WEST_KERNEL, "south").host();
+        Host follower = holderOf(WEST_KERNEL, "south").host();
         Host destination = world.leaderOf(SOUTH_KERNEL).host();
         assertThat(follower).isNotEqualTo(destination);
         world.network().partition(List.of(follower), List.of(destination));
@@ -111,7 +142,7 @@ class SpreadTest {
         return (world.nowNanos() - startNanos) / 1_000_000;
     }
 
-    private SimulatedNode followerOf(int kernel, String region) {
+    private SimulatedNode holderOf(int kernel, String region) {
         return world.nodesIn(region).stream()
                 .filter(node -> node.replicas().stream().anyMatch(replica -> replica.group() == kernel))
                 .findFirst()
