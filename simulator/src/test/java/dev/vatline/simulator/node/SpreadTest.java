@@ -53,15 +53,21 @@ class SpreadTest {
 
     @Test
     void aPreviewedReferenceWorksThoughItsLeaderIsLostBeforeTheCommit() {
-        Maker maker = client.await(client.create("maker", Maker.class, Blueprint.of(Workshop.class).onKernel(SOUTH_KERNEL)));
+        Maker maker = client.await(
+                client.create("maker", Maker.class, Blueprint.of(Workshop.class).onKernel(SOUTH_KERNEL)));
         world.settle();
         SimulatedNode leader = world.leaderOf(0);
         Tally previewed = client.await(maker.make());
 
-        world.network().partition(List.of(leader.host()), List.of(holderOf(0, "west").host(), holderOf(0, "south").host()));
+        world.network()
+                .partition(
+                        List.of(leader.host()),
+                        List.of(holderOf(0, "west").host(), holderOf(0, "south").host()));
         leader.destroy();
         // The client finds the next leader before that one can hear the outcome again.
-        List<SimulatedNode> makers = Stream.of("east", "west", "south").map(region -> holderOf(SOUTH_KERNEL, region)).toList();
+        List<SimulatedNode> makers = Stream.of("east", "west", "south")
+                .map(region -> holderOf(SOUTH_KERNEL, region))
+                .toList();
         makers.forEach(SimulatedNode::pause);
         world.after(Duration.ofSeconds(5), () -> makers.forEach(SimulatedNode::resume));
 
