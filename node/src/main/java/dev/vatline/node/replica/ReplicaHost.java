@@ -68,6 +68,8 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
     private final Supplier<Recorder> recorders;
     private final Consumer<ReplicaHost> reopen;
     private final Capture capture;
+    private final RunAhead runAhead;
+    private @Nullable Leadership finality;
     private final Replica replica;
     private final Set<Visitor> waitingClients = new LinkedHashSet<>();
 
@@ -101,6 +103,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         this.recorders = recorders;
         this.reopen = reopen;
         capture = new Capture(loop);
+        runAhead = new RunAhead(group, node, peers);
         self = node.id();
         replica = open.apply(this);
     }
@@ -148,6 +151,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
                 transport.copies().take(sender, copy).forEach(packet -> replica.receive(sender.node(), packet));
             case PeerMessage.Excuse _ -> excuse(sender.node());
             case PeerMessage.Resigned resigned -> leaderResigned(sender.node(), resigned.term());
+            case PeerMessage.LinkPacket link when RunAhead.IS_ON && runAhead.take(link) -> {}
             case PeerMessage.LinkPacket link when driver != null -> deliver(sender, link, driver);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;
@@ -293,7 +297,8 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
             } else if (!leaders.knowsTime()) {
                 problem = AWAITS_TIME;
             } else {
-                driver = leaders.startKernel(group, granted, loop, this, recorders.get());
+                finality = RunAhead.IS_ON ? runAhead.over(granted) : granted;
+                driver = leaders.startKernel(group, finality, loop, this, recorders.get());
                 tellOfAbandoned();
             }
         } catch (RuntimeException | AssertionError e) {
@@ -336,12 +341,17 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
 
     @Override
     public boolean delegate(Output.ForKernel packet) {
-        return leadership != null && peers.releases().delegate(leadership, group, term, capture.stamp(), packet);
+        return (RunAhead.IS_ON && runAhead.sendEarly(term, packet))
+                || (finality != null && peers.releases().delegate(finality, group, term, capture.stamp(), packet));
     }
 
     @Override
     public void release(int leader, byte[] packet) {
-        peers.releases().release(leader, packet);
+        if (RunAhead.IS_ON) {
+            runAhead.stored(leader, packet);
+        } else {
+            peers.releases().release(leader, packet);
+        }
     }
 
     @Override
