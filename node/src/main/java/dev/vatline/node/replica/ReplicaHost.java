@@ -68,8 +68,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
     private final Supplier<Recorder> recorders;
     private final Consumer<ReplicaHost> reopen;
     private final Capture capture;
-    private final RunAhead runAhead;
-    private @Nullable Leadership finality;
     private final Replica replica;
     private final Set<Visitor> waitingClients = new LinkedHashSet<>();
 
@@ -103,7 +101,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         this.recorders = recorders;
         this.reopen = reopen;
         capture = new Capture(loop);
-        runAhead = new RunAhead(group, node, peers);
         self = node.id();
         replica = open.apply(this);
     }
@@ -151,7 +148,6 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
                 transport.copies().take(sender, copy).forEach(packet -> replica.receive(sender.node(), packet));
             case PeerMessage.Excuse _ -> excuse(sender.node());
             case PeerMessage.Resigned resigned -> leaderResigned(sender.node(), resigned.term());
-            case PeerMessage.LinkPacket link when RunAhead.IS_ON && runAhead.take(link) -> {}
             case PeerMessage.LinkPacket link when driver != null -> deliver(sender, link, driver);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;
@@ -297,8 +293,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
             } else if (!leaders.knowsTime()) {
                 problem = AWAITS_TIME;
             } else {
-                finality = RunAhead.IS_ON ? runAhead.over(granted) : granted;
-                driver = leaders.startKernel(group, finality, loop, this, recorders.get());
+                driver = leaders.startKernel(group, granted, loop, this, recorders.get());
                 tellOfAbandoned();
             }
         } catch (RuntimeException | AssertionError e) {
@@ -341,17 +336,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
 
     @Override
     public boolean delegate(Output.ForKernel packet) {
-        return (RunAhead.IS_ON && runAhead.sendEarly(term, packet))
-                || (finality != null && peers.releases().delegate(finality, group, term, capture.stamp(), packet));
+        return leadership != null && peers.releases().delegate(leadership, group, term, capture.stamp(), packet);
     }
 
     @Override
     public void release(int leader, byte[] packet) {
-        if (RunAhead.IS_ON) {
-            runAhead.stored(leader, packet);
-        } else {
-            peers.releases().release(leader, packet);
-        }
+        peers.releases().release(leader, packet);
     }
 
     @Override
