@@ -23,19 +23,23 @@ final class BatchApplier {
             }
             store.prefetch(cells, count);
             for (int index = 0; index < count; index++) {
-                store.write(cells[index].isPatch ? withPatchApplied(cells[index]) : cells[index]);
+                if (cells[index].isPatch) {
+                    applyPatch(cells[index]);
+                }
+                store.write(cells[index]);
                 // It must not keep a large batch in the heap.
                 cells[index].values = null;
             }
         }
     }
 
-    private Cell withPatchApplied(Cell patch) {
+    private void applyPatch(Cell patch) {
         Cell old = store.find(patch);
         if (old == null || old.isDeletion()) {
             throw new DamageException("the log changes a row that the checkpoint lacks");
         }
         Patch.apply(old, patch, patched.clear());
-        return patch.withValue(patched, false);
+        patch.setValue(patched);
+        patch.isPatch = false;
     }
 }

@@ -76,6 +76,12 @@ public final class BatchWriter {
             return change;
         }
         Patch.write(old, change, scratch.clear());
-        return scratch.size() < change.valueLength() ? change.withValue(scratch, true) : change;
+        if (scratch.size() >= change.valueLength()) {
+            return change;
+        }
+        Cell patch = change.deletion();
+        patch.setValue(scratch);
+        patch.isPatch = true;
+        return patch;
     }
 }

@@ -91,13 +91,10 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
         return copy;
     }
 
-    /** The same key, with what an encoder holds until its next use. */
-    Cell withValue(Encoder value, boolean asPatch) {
-        Cell copy = deletion();
-        copy.setValue(value.buffer(), 0, value.size());
-        copy.isPatch = asPatch;
-        copy.hash = hash;
-        return copy;
+    /** Takes what an encoder holds until its next use. */
+    void setValue(Encoder value) {
+        setValue(value.buffer(), 0, value.size());
+        ownsArrays = false;
     }
 
     Cell deletion() {

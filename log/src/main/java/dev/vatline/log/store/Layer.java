@@ -2,6 +2,7 @@ package dev.vatline.log.store;
 
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that changed between two checkpoints. One that came and went in that time leaves nothing here. */
@@ -19,8 +20,8 @@ final class Layer {
     private long tableBytes;
     private boolean hasDeletions;
 
-    Layer() {
-        this(new RowArena());
+    Layer(SlabPool pool) {
+        this(new RowArena(pool, 0));
     }
 
     private Layer(RowArena arena) {
@@ -29,7 +30,7 @@ final class Layer {
 
     /** The empty layer that follows this one. */
     Layer successor() {
-        Layer next = new Layer();
+        Layer next = new Layer(arena.successor());
         for (int space = 0; space < tables.length; space++) {
             CellTable table = tables[space];
             next.tables[space] = table == null ? null : table.successor(next.arena);
@@ -49,6 +50,15 @@ final class Layer {
 
     long heapBytes() {
         return arena.heapBytes() + tableBytes;
+    }
+
+    /** What its small rows take. */
+    long packedBytes() {
+        return arena.packedBytes();
+    }
+
+    Stream<byte[]> slabs() {
+        return arena.slabs();
     }
 
     boolean hasDeletions() {

@@ -17,6 +17,7 @@ final class LayerSaver {
     private static final int MOST_RUNS = 8;
 
     private final LogTuning tuning;
+    private final SlabPool pool;
     private final SavedRows before;
     private final BitSet spacesOnDisk;
     private final List<Cell> residentChanges = new ArrayList<>();
@@ -24,7 +25,8 @@ final class LayerSaver {
     private ResidentRows resident;
     private long residentChangeBytes;
 
-    LayerSaver(SavedRows before, LogTuning tuning) {
+    LayerSaver(SavedRows before, LogTuning tuning, SlabPool pool) {
+        this.pool = pool;
         this.tuning = tuning;
         this.before = before;
         this.spacesOnDisk = (BitSet) before.mark.spaces().clone();
@@ -33,9 +35,11 @@ final class LayerSaver {
 
     /** Blocks. */
     SavedRows save(Layer layer, Position position, Members members, Checkpoint checkpoint) {
+        RowPage.Builder pages = new RowPage.Builder(pool, Math.max(resident.sizeBytes(), layer.packedBytes()));
         for (int space = 0; space < Store.SPACES; space++) {
-            if (layer.hasSpace(space)) {
-                resident = resident.with(space, resident.space(space).with(layer.sorted(space), this::replace));
+            SortedRows old = resident.space(space);
+            if (layer.hasSpace(space) || !old.isEmpty()) {
+                resident = resident.with(space, old.with(layer.sorted(space), this::replace, pages));
             }
         }
         boolean isOverfull = resident.sizeBytes() > tuning.residentBytes();

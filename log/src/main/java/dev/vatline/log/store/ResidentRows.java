@@ -34,6 +34,10 @@ final class ResidentRows implements Iterable<Cell> {
         return Arrays.stream(spaces).mapToLong(SortedRows::sizeBytes).sum();
     }
 
+    Stream<byte[]> slabs() {
+        return Arrays.stream(spaces).flatMap(SortedRows::slabs);
+    }
+
     int largestSpace() {
         return IntStream.range(0, spaces.length)
                 .boxed()

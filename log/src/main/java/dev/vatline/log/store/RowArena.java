@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * chunks. The slot that was freed last is used first, so rows that come and go stay in the processor's cache.
  */
 final class RowArena {
-    private static final int OFFSET_BITS = 16;
-    private static final int CHUNK_BYTES = 1 << OFFSET_BITS;
+    /** An address is a chunk's number, and then this many bits that count steps into it. */
+    private static final int OFFSET_BITS = 18;
+
     private static final int SLOT_STEP_BYTES = 16;
     private static final int LARGEST_SLOT_BYTES = 1024;
     private static final int NO_SLOT = -1;
@@ -23,24 +25,43 @@ final class RowArena {
     /** These keep the value that they were given. The address of one is the complement of its index. */
     private final List<@Nullable Cell> large = new ArrayList<>();
 
+    private final SlabPool pool;
+    private final long expectedBytes;
     private byte[][] chunks = {new byte[LARGEST_SLOT_BYTES]};
     private int lastChunkBytes;
-    private long heapBytes;
+    private long packedBytes;
+    private long largeBytes;
 
-    RowArena() {
+    /** @param expectedBytes a guess at its {@link #packedBytes} */
+    RowArena(SlabPool pool, long expectedBytes) {
+        this.pool = pool;
+        this.expectedBytes = expectedBytes;
         Arrays.fill(freeSlots, NO_SLOT);
     }
 
     /** A copy that is only to be read. */
     RowArena copy() {
-        RowArena copy = new RowArena();
+        RowArena copy = new RowArena(pool, 0);
         copy.chunks = Arrays.stream(chunks).map(byte[]::clone).toArray(byte[][]::new);
         copy.large.addAll(large);
         return copy;
     }
 
+    /** An empty one that expects as many rows as this has. */
+    RowArena successor() {
+        return new RowArena(pool, packedBytes);
+    }
+
+    Stream<byte[]> slabs() {
+        return Arrays.stream(chunks);
+    }
+
     long heapBytes() {
-        return heapBytes;
+        return packedBytes + largeBytes;
+    }
+
+    long packedBytes() {
+        return packedBytes;
     }
 
     /** Copies a cell in, and returns its address. */
@@ -48,7 +69,7 @@ final class RowArena {
         int sizeBytes = PackedRow.sizeOf(cell);
         if (sizeBytes > LARGEST_SLOT_BYTES) {
             large.add(cell.detached().withFreshness(isFresh));
-            heapBytes += Cell.HEAP_BYTES + sizeBytes;
+            largeBytes += Cell.HEAP_BYTES + sizeBytes;
             return ~(large.size() - 1);
         }
         int address = takeSlot(Math.ceilDiv(sizeBytes, SLOT_STEP_BYTES));
@@ -58,7 +79,7 @@ final class RowArena {
 
     void remove(int address) {
         if (address < 0) {
-            heapBytes -= Cell.HEAP_BYTES + PackedRow.sizeOf(cell(address));
+            largeBytes -= Cell.HEAP_BYTES + PackedRow.sizeOf(cell(address));
             large.set(~address, null);
             return;
         }
@@ -100,21 +121,18 @@ final class RowArena {
         if (lastChunkBytes + slotBytes > chunks[chunks.length - 1].length) {
             grow();
         }
-        address = (chunks.length - 1) << OFFSET_BITS | lastChunkBytes;
+        address = (chunks.length - 1) << OFFSET_BITS | lastChunkBytes / SLOT_STEP_BYTES;
         lastChunkBytes += slotBytes;
-        heapBytes += slotBytes;
+        packedBytes += slotBytes;
         return address;
     }
 
-    /** The first chunk starts small, for the sake of idle replicas. */
+    /** Chunks start small, for the sake of idle replicas. */
     private void grow() {
-        if (chunks[0].length < CHUNK_BYTES) {
-            chunks[0] = Arrays.copyOf(chunks[0], 2 * chunks[0].length);
-        } else {
-            chunks = Arrays.copyOf(chunks, chunks.length + 1);
-            chunks[chunks.length - 1] = new byte[CHUNK_BYTES];
-            lastChunkBytes = 0;
-        }
+        int lastBytes = chunks[chunks.length - 1].length;
+        chunks = Arrays.copyOf(chunks, chunks.length + 1);
+        chunks[chunks.length - 1] = lastBytes < SlabPool.SMALL_BYTES ? new byte[2 * lastBytes] : pool.take(expectedBytes);
+        lastChunkBytes = 0;
     }
 
     private byte[] chunk(int address) {
@@ -122,6 +140,6 @@ final class RowArena {
     }
 
     private static int offset(int address) {
-        return address & (CHUNK_BYTES - 1);
+        return (address & ((1 << OFFSET_BITS) - 1)) * SLOT_STEP_BYTES;
     }
 }

@@ -57,10 +57,10 @@ public final class SavedRows {
     private static @Nullable ResidentRows readResident(Checkpoint checkpoint, Mark mark, long mostBytes) {
         ResidentRows resident = ResidentRows.NONE;
         Merge rows = mark.runs().read(checkpoint);
+        RowPage.Builder pages = new RowPage.Builder(new SlabPool(), mark.runs().sizeBytes() / 2);
         long bytes = 0;
         for (Cell row = rows.nextRow(); row != null; ) {
             int space = row.space();
-            RowPage.Builder pages = new RowPage.Builder();
             for (; row != null && row.space() == space; row = rows.nextRow()) {
                 bytes += PackedRow.sizeOf(row);
                 if (bytes > mostBytes) {

@@ -3,9 +3,10 @@ package dev.vatline.log.store;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One space of the {@link ResidentRows}. It never changes, and shares with its successor the pages that stay the same. */
+/** One space of the {@link ResidentRows}. It never changes. */
 final class SortedRows implements Iterable<Cell> {
     static final SortedRows EMPTY = new SortedRows(new RowPage[0]);
 
@@ -37,6 +38,10 @@ final class SortedRows implements Iterable<Cell> {
         return sizeBytes;
     }
 
+    Stream<byte[]> slabs() {
+        return Arrays.stream(pages).map(RowPage::slab);
+    }
+
     @Nullable
     Cell find(Cell probe) {
         return isEmpty() ? null : pages[pageOf(probe)].find(probe);
@@ -57,16 +62,15 @@ final class SortedRows implements Iterable<Cell> {
         return new Walk(firstPage, rowsBefore(firstPage, from), lastPage, rowsBefore(lastPage, to), descending);
     }
 
-    /** @param changes in order */
-    SortedRows with(Cell[] changes, Replacement replacement) {
-        if (changes.length == 0) {
-            return this;
-        }
-        RowPage.Builder out = new RowPage.Builder();
+    /**
+     * Shares no page with these rows, so that their slabs can be used again.
+     *
+     * @param changes in order
+     */
+    SortedRows with(Cell[] changes, Replacement replacement, RowPage.Builder out) {
         int next = 0;
         for (int number = 0; number < pages.length; number++) {
             RowPage page = pages[number];
-            int first = next;
             int copied = 0;
             for (; next < changes.length && belongsBefore(number + 1, changes[next]); next++) {
                 int found = page.search(changes[next], copied);
@@ -74,11 +78,7 @@ final class SortedRows implements Iterable<Cell> {
                 copied = found < 0 ? ~found : found + 1;
                 addIfAny(out, replacement.of(found < 0 ? null : page.row(found), changes[next]));
             }
-            if (next == first) {
-                out.add(page);
-            } else {
-                out.add(page, copied, page.count());
-            }
+            out.add(page, copied, page.count());
         }
         for (; next < changes.length; next++) {
             addIfAny(out, replacement.of(null, changes[next]));

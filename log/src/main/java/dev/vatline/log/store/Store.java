@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,8 @@ public final class Store {
     private final RandomGenerator random;
     private final Runnable onSaved;
     private final Gaps gaps = new Gaps();
-    private Layer active = new Layer();
+    private final SlabPool pool = new SlabPool();
+    private Layer active = new Layer(pool);
     private @Nullable Frozen frozen;
     private SavedRows saved;
     private double dueShare;
@@ -46,6 +48,9 @@ public final class Store {
     private long frozenNanos;
     private long tidiedNanos;
     private boolean isSaving;
+
+    /** Whether a view may be reading the saved rows or the frozen layer. */
+    private boolean isViewed;
 
     /** @param opener makes the checkpoint when it is first needed, if there is none; it may block */
     public Store(
@@ -98,6 +103,7 @@ public final class Store {
     }
 
     public View view() {
+        isViewed = true;
         return new View(scope, frozen == null ? List.of(active.copy()) : List.of(active.copy(), frozen.layer), saved);
     }
 
@@ -151,6 +157,8 @@ public final class Store {
         isSaving = true;
         SavedRows before = saved;
         scope.compute(() -> save(saving, before), after -> {
+            pool.refill(isViewed ? Stream.empty() : Stream.concat(before.resident.slabs(), saving.layer.slabs()));
+            isViewed = false;
             saved = after;
             frozen = null;
             isSaving = false;
@@ -160,7 +168,7 @@ public final class Store {
 
     /** Forgets every write that might not have committed, and returns the index after which to apply the log again. */
     public long rollBack() {
-        active = new Layer();
+        active = new Layer(pool);
         loggedBytes = 0;
         gaps.clear();
         frozen = isSaving ? frozen : null;
@@ -232,6 +240,6 @@ public final class Store {
 
     private SavedRows save(Frozen saving, SavedRows before) {
         Checkpoint checkpoint = before.checkpoint != null ? before.checkpoint : opener.get();
-        return new LayerSaver(before, tuning).save(saving.layer, saving.position, saving.members, checkpoint);
+        return new LayerSaver(before, tuning, pool).save(saving.layer, saving.position, saving.members, checkpoint);
     }
 }

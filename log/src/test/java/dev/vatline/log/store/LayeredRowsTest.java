@@ -88,6 +88,30 @@ final class LayeredRowsTest {
     }
 
     @Test
+    void slabsAreUsedAgainOnlyWhenNoViewReadsThem() {
+        restart(64 << 20);
+        Random random = new Random(1);
+        fillSlabs(random, 3);
+        View early = store.view();
+        List<String> atView = show(expected.entrySet());
+        fillSlabs(random, 3);
+
+        assertThat(readAll(early)).isEqualTo(atView);
+        assertThat(readAll(store.view())).isEqualTo(show(expected.entrySet()));
+    }
+
+    private void fillSlabs(Random random, int checkpoints) {
+        for (int round = 0; round < checkpoints; round++) {
+            for (int count = 0; count < 15_000; count++) {
+                byte[] value = new byte[random.nextInt(700, 1000)];
+                random.nextBytes(value);
+                write(key(1, random.nextInt(20_000)), value, true);
+            }
+            checkpoint();
+        }
+    }
+
+    @Test
     void rowsThatComeAndGoDoNotFillALayer() {
         for (int number = 0; number < 100_000; number++) {
             write(key(1, number), new byte[number % 200], true);
