@@ -29,6 +29,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Commit cost](commit-cost.md) | Packets, syncs and wake-ups, with three choices built both ways |
 | [Unbatched hop](unbatched-hop.md) | What a chain spends over its floor, and a cache that held the compiler back |
 | [Checkpoints](checkpoints.md) | The overlay, and RocksDB under it |
+| [Resident rows](resident-rows.md) | Keeping waiting promises out of RocksDB, logging patches, and choosing the collector |
 | [Disk faults](disk-faults.md) | The last frame, bad sectors, full disks, `noexec`, and a short `MANIFEST` |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |
 

@@ -1,5 +1,7 @@
 # The store under the log
 
+The overlay was later packed, and most rows [stopped passing through RocksDB](resident-rows.md).
+
 ## One overlay, rolled back
 
 A leader must read its uncommitted writes. The plain design has a map for those above a map for committed ones, so each
@@ -36,3 +38,28 @@ the new leader had to send a second snapshot before it could commit. Having foll
 removed the second snapshot and left 8.5 s: the gigabyte still had to cross. The real fault was the status. A replica
 now reports that it is catching up until it is near the leader, and failover from there took 1.3 s. Until then the
 group has two whole replicas, and losing one of them costs the time to finish catching up.
+
+## The log alone, in the first release
+
+`./vatline bench log` measures one group with no kernel above it. Its replicas share one process and talk over TLS on
+loopback, and CPU is that of all of them. These runs used a 512 MiB heap and the serial collector, on a 32-core virtual
+machine with 0.2 ms syncs that was busy with other work. A commit is four rows of 100 bytes.
+
+| Options | Commits a second | CPU µs a commit | Packets | Syncs | p50 ms | p99 ms |
+|---|---|---|---|---|---|---|
+| `--replicas 1` | 500 | 209 | 0 | 0.97 | 0.36 | 6.5 |
+| `--replicas 3` | 500 | 562 | 2.10 | 2.02 | 0.60 | 5.2 |
+| `--replicas 1 --rate 0 --in-flight 1` | 3,831 | 121 | 0 | 1.00 | 0.23 | 0.6 |
+| `--replicas 3 --rate 0 --in-flight 1` | 2,388 | 374 | 2.02 | 2.00 | 0.39 | 0.8 |
+| `--replicas 1 --rate 0` | 91,640 | 7 | 0 | 0.03 | 0.58 | 2.5 |
+| `--replicas 3 --rate 0` | 39,681 | 31 | 0.11 | 0.10 | 1.26 | 7.3 |
+
+Failover took 0.91 to 0.95 s in those runs. With large state:
+
+| Options | Result |
+|---|---|
+| `--replicas 1 --rate 0 --in-flight 16 --row-bytes 65536 --keys 163840 --seconds 40` | 10 GiB of rows, written at 307 MiB a second in 709 MiB resident; restart in 148 ms |
+| `--row-bytes 32768 --keys 65536 --seconds 24 --rebuild` | 2 GiB of rows and 62 MiB a second of writes. An erased follower was rebuilt in 38 s, while the p99 of commits rose from 61 to 106 ms. Failover then took 1.3 s. |
+
+RocksDB's memory is outside the heap, and compacting very large rows takes much of it: a replica that wrote only rows of
+64 MiB reached 1.4 GiB resident.
