@@ -15,7 +15,7 @@ public record LogTuning(long overlayBytes, long checkpointBytes, long segmentByt
     /** So small that a few hundred writes bring checkpoints, trimming, snapshots and batches in several parts. */
     public static final LogTuning TINY = new LogTuning(16 << 10, 16 << 10, 8 << 10, 16 << 10, 2 << 10);
 
-    /** The defaults, with overlays and resident rows that together usually take less than a sixth of the heap. */
+    /** The defaults, with overlays and resident rows that together take a third of the heap at most, but for moments. */
     public static LogTuning forHeap(long heapBytes, int replicas) {
         long overlayBytes = Math.clamp(heapBytes / 16 / Math.max(1, replicas), 1L << 20, 64L << 20);
         return new LogTuning(

@@ -131,7 +131,8 @@ final class RowArena {
     private void grow() {
         int lastBytes = chunks[chunks.length - 1].length;
         chunks = Arrays.copyOf(chunks, chunks.length + 1);
-        chunks[chunks.length - 1] = lastBytes < SlabPool.SMALL_BYTES ? new byte[2 * lastBytes] : pool.take(expectedBytes);
+        chunks[chunks.length - 1] =
+                lastBytes < SlabPool.SMALL_BYTES ? new byte[2 * lastBytes] : pool.take(expectedBytes);
         lastChunkBytes = 0;
     }
 
