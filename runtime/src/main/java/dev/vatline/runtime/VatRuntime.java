@@ -45,7 +45,7 @@ public final class VatRuntime {
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
     public Programs programs(int kernel, Settings settings) {
         Programs programs =
-                new KernelPrograms(kernel, topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
+                new KernelPrograms(topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
         return programs.runningWith(GuardedDelivery.around(new OutOfMemoryRetry(runaways.around(programs)))::run);
     }
 }

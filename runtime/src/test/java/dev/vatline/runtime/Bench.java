@@ -144,6 +144,11 @@ public final class Bench implements Delivery {
     }
 
     @Override
+    public int birthKernel() {
+        return Names.maker(object());
+    }
+
+    @Override
     public long object() {
         return object;
     }

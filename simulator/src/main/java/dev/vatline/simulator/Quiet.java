@@ -52,7 +52,9 @@ final class Quiet {
             return Optional.of("kernels " + leaderless + " have no single leader");
         }
         for (KernelDriver driver : fleet.drivers()) {
-            if (!driver.isIdle() || driver.kernel().census().unacknowledgedFrames() > 0) {
+            if (!driver.isIdle()
+                    || !driver.kernel().moves().isEmpty()
+                    || driver.kernel().census().unacknowledgedFrames() > 0) {
                 return Optional.of(
                         "kernel " + driver.id() + " is busy: " + driver.kernel().census());
             }

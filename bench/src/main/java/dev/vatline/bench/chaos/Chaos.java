@@ -34,7 +34,8 @@ public final class Chaos {
      * @param seed fixes the faults and the jobs, but not how real processes interleave them
      * @param delayMillis between regions, one way
      */
-    public record Settings(long seed, Duration length, double jobsPerSecond, double delayMillis) {}
+    public record Settings(
+            long seed, Duration length, double jobsPerSecond, double movesPerSecond, double delayMillis) {}
 
     private static final Duration REST_PATIENCE = Duration.ofSeconds(90);
     private static final Duration WATCH_PERIOD = Duration.ofSeconds(5);
@@ -133,7 +134,7 @@ public final class Chaos {
         announce.accept("The banks are open. Starting %.0f jobs a second.".formatted(settings.jobsPerSecond));
         startNanos = System.nanoTime();
         startMillis = System.currentTimeMillis();
-        workload.start(settings.jobsPerSecond);
+        workload.start(settings.jobsPerSecond, settings.movesPerSecond);
     }
 
     private ChaosReport finish(Workload workload, ClientOptions operator) throws IOException, InterruptedException {
@@ -169,6 +170,7 @@ public final class Chaos {
                         .filter(Event.Sent.class::isInstance)
                         .count(),
                 faultsBegun,
+                workload.moves(),
                 violations.size(),
                 worstMillis,
                 ChaosReport.Form.of(outcomes),

@@ -14,6 +14,7 @@ public record ChaosReport(
         long seed,
         long calls,
         int faults,
+        long moves,
         int violations,
         double worstOverFloorMs,
         List<Form> forms,

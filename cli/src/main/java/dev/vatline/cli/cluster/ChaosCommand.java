@@ -57,6 +57,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "N", description = "Jobs a second. A job is about eight calls.")
     private double jobsPerSecond = 60;
 
+    @Option(names = "--moves", paramLabel = "N", description = "Vats moved a second, each within its region.")
+    private double movesPerSecond = 1;
+
     @Option(names = "--delay", paramLabel = "MS", description = "Between regions, one way.")
     private double delayMillis = 40;
 
@@ -90,6 +93,9 @@ public final class ChaosCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--seconds, --hold, --overlap and --rate must be positive, and --nodes at least 3");
         }
+        if (!(movesPerSecond >= 0 && movesPerSecond <= 1000)) {
+            throw new IllegalArgumentException("--moves must be from 0 to 1000");
+        }
         List<FaultKind> kinds = faults == null
                 ? List.of(FaultKind.values())
                 : Arrays.stream(faults.split(",", -1))
@@ -97,7 +103,8 @@ public final class ChaosCommand implements Callable<Integer> {
                         .distinct()
                         .toList();
         long chosenSeed = seed == null ? ThreadLocalRandom.current().nextInt(1_000_000) : seed;
-        var settings = new Chaos.Settings(chosenSeed, Duration.ofSeconds(seconds), jobsPerSecond, delayMillis);
+        var settings =
+                new Chaos.Settings(chosenSeed, Duration.ofSeconds(seconds), jobsPerSecond, movesPerSecond, delayMillis);
         System.err.println("The seed is " + chosenSeed + ".");
         try (Writer history = historyFile == null ? Writer.nullWriter() : Files.newBufferedWriter(historyFile)) {
             var chaos = new Chaos(settings, System.err::println, history);
@@ -130,8 +137,8 @@ public final class ChaosCommand implements Callable<Integer> {
                     form.worstRecoveryMs());
         }
         System.out.printf(
-                "%n%,d calls, %d faults, %d violations. The worst chain was %.0f ms over its floor.%n",
-                report.calls(), report.faults(), report.violations(), report.worstOverFloorMs());
+                "%n%,d calls, %d faults, %d moves, %d violations. The worst chain was %.0f ms over its floor.%n",
+                report.calls(), report.faults(), report.moves(), report.violations(), report.worstOverFloorMs());
         if (json) {
             System.out.println(Json.line(report));
         }

@@ -73,10 +73,18 @@ abstract class Connected implements Callable<Integer> {
         var _ = slow.thenRun(
                 () -> System.err.println("Still waiting for " + promise + ". 'vatline why' shows what for."));
         try {
-            return client.await(promise, Duration.ofSeconds(timeoutSeconds));
+            return client.await(promise, timeout());
         } finally {
             slow.cancel(false);
         }
+    }
+
+    final ClusterOptions cluster() {
+        return cluster;
+    }
+
+    final Duration timeout() {
+        return Duration.ofSeconds(timeoutSeconds);
     }
 
     final void print(Object result, String forPeople) {

@@ -49,6 +49,9 @@ public final class SimCommand implements Callable<Integer> {
             description = "Give every cluster three regions, with a replica of each kernel in each.")
     private boolean spread;
 
+    @Option(names = "--moves", description = "Move vats from kernel to kernel in every run, and not only in some.")
+    private boolean moves;
+
     @Option(names = "--threads", paramLabel = "N", description = "How many runs go on at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
 
@@ -80,7 +83,7 @@ public final class SimCommand implements Callable<Integer> {
             out.printf(
                     "Seed %d fails. To run it again: vatline sim --runs 1 --seed %1$d%s%n%s%n",
                     example.setting().seed(),
-                    spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes,
+                    (spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes) + (moves ? " --moves" : ""),
                     shrink ? example.shrunk() : example);
         }
         out.println(
@@ -102,9 +105,10 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private Setting setting(long ofSeed) {
-        return spread
+        Setting setting = spread
                 ? Setting.spread(ofSeed)
                 : Setting.of(ofSeed, nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes));
+        return moves ? setting.withMoves() : setting;
     }
 
     private void showProgress(Tally tally) {

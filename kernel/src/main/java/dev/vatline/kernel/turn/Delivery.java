@@ -22,6 +22,9 @@ public interface Delivery {
     /** Which program the vat runs, as {@link Act.MakeVat} named it. */
     String program();
 
+    /** The kernel that made the vat, or this one if that has been abandoned. Its host takes all of the vat's requests, so they stay in order when the vat moves. */
+    int birthKernel();
+
     long object();
 
     Value message();

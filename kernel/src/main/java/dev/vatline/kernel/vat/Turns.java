@@ -225,6 +225,11 @@ final class Turns {
         }
 
         @Override
+        public int birthKernel() {
+            return protocol.links.isAbandoned(Names.maker(vat.id)) ? store.kernel() : Names.maker(vat.id);
+        }
+
+        @Override
         public String program() {
             return vat.program;
         }

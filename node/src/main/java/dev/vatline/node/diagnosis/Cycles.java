@@ -164,7 +164,7 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, long
 
     private static Member member(Probe probe, Locator locator, long object, Map<Long, Set<Long>> graph) {
         long vat = locator.vatOf(object);
-        Fact.Saved state = probe.row(Names.maker(object), Space.STATES, vat, object, Fact.Saved.class);
+        Fact.Saved state = probe.row(probe.kernelOf(vat), Space.STATES, vat, object, Fact.Saved.class);
         return new Member(
                 Names.show(object),
                 locator.who(vat),

@@ -124,6 +124,15 @@ final class FrameWaits {
                     });
             return;
         }
+        if (obstacle == frame.index()) {
+            trail.add(
+                    Wait.Kind.MOVING,
+                    kernel,
+                    Names.NONE,
+                    ageMillis,
+                    "that frame has been sent on after a vat that has moved, and its new kernel has not confirmed it");
+            return;
+        }
         int sender = Position.sender(obstacle);
         trail.add(
                 Wait.Kind.FENCE,

@@ -1,6 +1,7 @@
 package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
@@ -8,9 +9,12 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Decide;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +39,7 @@ public record Incidents(
     public Listing list(int limit) {
         PriorityQueue<Incident> kept = new PriorityQueue<>(OLDEST_FIRST.reversed());
         long[] total = {0};
-        forEach(incident -> {
+        forEach((_, incident) -> {
             kept.add(incident);
             if (++total[0] > limit) {
                 kept.remove();
@@ -47,12 +51,17 @@ public record Incidents(
     /** Deals with all that there are now, oldest first in each kernel, so one that fails again is not retried twice. */
     public long decideAll(Decide.Action action, String reason) {
         LongStream.Builder ids = LongStream.builder();
-        forEach(incident -> {
+        Map<Long, Integer> moved = new HashMap<>();
+        forEach((kernel, incident) -> {
+            long id = Incident.parse(incident.id());
             if (action != Decide.Action.RETRY || incident.canRetry()) {
-                ids.add(Incident.parse(incident.id()));
+                ids.add(id);
+                if (kernel != Names.maker(id)) {
+                    moved.put(id, kernel);
+                }
             }
         });
-        return decide(action, ids.build().sorted().toArray(), reason);
+        return decide(action, ids.build().sorted().toArray(), id -> moved.getOrDefault(id, Names.maker(id)), reason);
     }
 
     /**
@@ -60,10 +69,27 @@ public record Incidents(
      * sent, so a failover cannot reorder them.
      */
     public long decide(Decide.Action action, long[] ids, String reason) {
+        Map<Long, Integer> kernels = new HashMap<>();
+        return decide(action, ids, id -> kernels.computeIfAbsent(id, this::kernelOf), reason);
+    }
+
+    /** An id names the kernel that gave it out, but an incident moves with its vat. */
+    private int kernelOf(long id) {
+        int[] found = {Names.maker(id)};
+        if (probe.row(found[0], space, 0, id, Fact.class) == null && !probe.isSilent(found[0])) {
+            probe.sweep(probe.kernels(), Query.of(Range.row(space, 0, id)), (kernel, _) -> {
+                found[0] = kernel;
+                return false;
+            });
+        }
+        return found[0];
+    }
+
+    private long decide(Decide.Action action, long[] ids, LongToIntFunction kernelOf, String reason) {
         long count = 0;
         for (int from = 0, to = 0; from < ids.length; from = to) {
-            int kernel = Names.maker(ids[from]);
-            while (to < ids.length && to - from < Decide.MOST_IDS && Names.maker(ids[to]) == kernel) {
+            int kernel = kernelOf.applyAsInt(ids[from]);
+            while (to < ids.length && to - from < Decide.MOST_IDS && kernelOf.applyAsInt(ids[to]) == kernel) {
                 to++;
             }
             count += switch (probe.ask(kernel, new Decide(kernel, action, Arrays.copyOfRange(ids, from, to), reason))) {
@@ -77,11 +103,11 @@ public record Incidents(
         return count;
     }
 
-    private void forEach(Consumer<Incident> action) {
-        probe.sweep(probe.kernels(), Query.of(Range.all(space)), (_, fact) -> {
+    private void forEach(BiConsumer<Integer, Incident> action) {
+        probe.sweep(probe.kernels(), Query.of(Range.all(space)), (kernel, fact) -> {
             Incident incident = Incident.of(fact);
             if ((vat == null || vat.equals(incident.vat())) && (type == null || type.equals(incident.type()))) {
-                action.accept(incident);
+                action.accept(kernel, incident);
             }
             return true;
         });

@@ -151,12 +151,15 @@ final class Locator {
     }
 
     long vatOf(long object) {
-        Fact.Exported export = probe.row(Names.maker(object), Space.EXPORTS, object, 0, Fact.Exported.class);
+        Fact.Exported export = probe.first(
+                Names.maker(object),
+                Query.of(Range.row(Space.EXPORTS, object, 0), Range.row(Space.DEPARTED_OBJECTS, object, 0)),
+                Fact.Exported.class);
         return export == null ? Names.systemVat(Names.maker(object)) : export.vat();
     }
 
     Fact.@Nullable Hosted vat(long id) {
-        return probe.row(Names.maker(id), Space.VATS, id, 0, Fact.Hosted.class);
+        return probe.row(probe.kernelOf(id), Space.VATS, id, 0, Fact.Hosted.class);
     }
 
     /** A holder in words: a vat, a client, or a promise whose value has references in it. */

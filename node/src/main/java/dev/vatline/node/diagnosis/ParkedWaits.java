@@ -12,7 +12,7 @@ import java.util.List;
 record ParkedWaits(Probe probe, Trail trail) {
     /** Adds a step if an object is stalled, and returns whether it is. */
     boolean explain(long vat, long object, String what) {
-        int kernel = Names.maker(vat);
+        int kernel = probe.kernelOf(vat);
         Fact.Stalled stall = probe.row(kernel, Space.STALLS, vat, object, Fact.Stalled.class);
         if (stall == null) {
             return false;

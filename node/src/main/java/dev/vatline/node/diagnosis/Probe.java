@@ -1,5 +1,6 @@
 package dev.vatline.node.diagnosis;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
@@ -48,6 +49,7 @@ public final class Probe {
     private final Waiter waiter;
     private final Progress progress;
     private final Map<Integer, Long> clocks = new HashMap<>();
+    private final Map<Long, Integer> homes = new HashMap<>();
     private final Map<Integer, AdminClient> routes = new HashMap<>();
     private final Set<Integer> silent = new TreeSet<>();
     private final AdminReply.Reports reports;
@@ -81,6 +83,17 @@ public final class Probe {
 
     List<Integer> kernels() {
         return reports.map().liveKernels().stream().map(ClusterMap.Seat::kernel).toList();
+    }
+
+    /** The kernel that a vat is in, by its birth kernel's word. */
+    int kernelOf(long vat) {
+        Integer kernel = homes.get(vat);
+        if (kernel == null) {
+            Fact.Whereabouts moved = row(Names.maker(vat), Space.WHEREABOUTS, vat, 0, Fact.Whereabouts.class);
+            kernel = moved == null ? Names.maker(vat) : moved.kernel();
+            homes.put(vat, kernel);
+        }
+        return kernel;
     }
 
     boolean isSilent(int kernel) {

@@ -42,7 +42,7 @@ record Traffic(Probe probe, Locator locator, Trail trail) {
 
     /** Adds a step if an object is being paced. */
     void paced(long vat, long object, String what) {
-        int kernel = Names.maker(vat);
+        int kernel = probe.kernelOf(vat);
         Fact.Paced pace = probe.row(kernel, Space.PACES, vat, object, Fact.Paced.class);
         if (pace != null) {
             trail.add(
@@ -58,7 +58,7 @@ record Traffic(Probe probe, Locator locator, Trail trail) {
     }
 
     void connections(long vat, Predicate<Fact.Flow> isWanted) {
-        int kernel = Names.maker(vat);
+        int kernel = probe.kernelOf(vat);
         probe.read(kernel, Query.of(Range.under(Space.CONNECTIONS, vat)), Fact.Flow.class).stream()
                 .filter(isWanted)
                 .limit(SHOWN)

@@ -98,7 +98,7 @@ public record VatContents(
         }
         Fact.Hosted found = find(probe, vat);
         long id = found.id();
-        int kernel = Names.maker(id);
+        int kernel = probe.kernelOf(id);
         List<Range> mail = List.of(Range.under(Space.OPEN_CALLS, id), Range.under(Space.INBOXES, id));
         VatContents contents = new VatContents(
                 found.name(),
@@ -155,7 +155,7 @@ public record VatContents(
     private static <F extends Fact> List<F> read(
             Probe probe, Space space, long vat, Selection selection, Class<F> type) {
         return probe.read(
-                Names.maker(vat),
+                probe.kernelOf(vat),
                 Query.of(Range.under(space, vat, selection.from))
                         .atMost(selection.limit + 1)
                         .withValues(VALUE_BYTES),
@@ -170,7 +170,7 @@ public record VatContents(
     }
 
     private static Part<SavedObject> objects(Probe probe, long vat, Selection selection) {
-        int kernel = Names.maker(vat);
+        int kernel = probe.kernelOf(vat);
         boolean isOne = selection.object != Names.NONE;
         int valueBytes = isOne ? Limits.VALUE_BYTES : VALUE_BYTES;
         List<Fact.Saved> states = isOne

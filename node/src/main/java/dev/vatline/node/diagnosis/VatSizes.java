@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ public record VatSizes(List<Row> vats, long count, List<Move> moves, List<Intege
     private static final class Sums {
         final Map<Space, Long> rows = new EnumMap<>(Space.class);
         Fact.@Nullable Hosted vat;
+        int kernel;
         long savedBytes;
         long heldBack;
         long undeliveredBytes;
@@ -88,7 +90,7 @@ public record VatSizes(List<Row> vats, long count, List<Move> moves, List<Intege
                     Names.show(it.id()),
                     it.isSession(),
                     it.program(),
-                    Names.maker(it.id()),
+                    kernel,
                     rows.getOrDefault(Space.STATES, 0L),
                     rows.getOrDefault(Space.OBJECT_ROWS, 0L),
                     rows.getOrDefault(Space.ENTRIES, 0L),
@@ -110,7 +112,9 @@ public record VatSizes(List<Row> vats, long count, List<Move> moves, List<Intege
         Set<Integer> kernels = new TreeSet<>();
         probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(prefix), (kernel, fact) -> {
             if (fact instanceof Fact.Hosted vat && vat.id() != Names.systemVat(kernel)) {
-                sums.computeIfAbsent(vat.id(), _ -> new Sums()).vat = vat;
+                Sums own = sums.computeIfAbsent(vat.id(), _ -> new Sums());
+                own.vat = vat;
+                own.kernel = kernel;
                 kernels.add(kernel);
             }
             if (sums.size() > MOST_VATS) {
@@ -125,14 +129,17 @@ public record VatSizes(List<Row> vats, long count, List<Move> moves, List<Intege
                         Range.all(Space.PACES),
                         Range.all(Space.STALLS),
                         Range.all(Space.SESSIONS)),
-                (_, fact) -> add(fact, sums));
+                (kernel, fact) -> add(kernel, fact, sums));
         if (counting == Counting.COUNTERS) {
-            probe.sweep(kernels, Query.of(Range.all(Space.SAVED_SIZES)), (_, fact) -> add(fact, sums));
+            probe.sweep(kernels, Query.of(Range.all(Space.SAVED_SIZES)), (kernel, fact) -> add(kernel, fact, sums));
         } else if (counting == Counting.EXACT) {
             List<Range> saved = Stream.of(Space.STATES, Space.OBJECT_ROWS, Space.ENTRIES, Space.CONTINUATIONS)
                     .map(Range::all)
                     .toList();
-            probe.sweep(kernels, Query.of(Query.Sieve.TOTALS, Names.NONE, saved), (_, fact) -> add(fact, sums));
+            probe.sweep(
+                    kernels,
+                    Query.of(Query.Sieve.TOTALS, Names.NONE, saved),
+                    (kernel, fact) -> add(kernel, fact, sums));
         }
         Comparator<Row> byName =
                 Comparator.comparing(Row::isClient).thenComparing(Row::name).thenComparing(Row::id);
@@ -159,7 +166,12 @@ public record VatSizes(List<Row> vats, long count, List<Move> moves, List<Intege
                 probe.silentKernels());
     }
 
-    private static boolean add(Fact fact, Map<Long, Sums> all) {
+    private static boolean add(int kernel, Fact fact, Map<Long, Sums> sumsByVat) {
+        // During a move, another kernel has a copy of a vat's rows.
+        LongFunction<@Nullable Sums> all = vat -> {
+            Sums sums = sumsByVat.get(vat);
+            return sums != null && sums.kernel == kernel ? sums : null;
+        };
         switch (fact) {
             case Fact.Total total ->
                 update(all, total.vat(), sums -> {
@@ -193,7 +205,7 @@ public record VatSizes(List<Row> vats, long count, List<Move> moves, List<Intege
         return true;
     }
 
-    private static void update(Map<Long, Sums> all, long vat, Consumer<Sums> change) {
-        Optional.ofNullable(all.get(vat)).ifPresent(change);
+    private static void update(LongFunction<@Nullable Sums> all, long vat, Consumer<Sums> change) {
+        Optional.ofNullable(all.apply(vat)).ifPresent(change);
     }
 }

@@ -9,10 +9,12 @@ import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnScope;
 import dev.vatline.values.Handle;
 import dev.vatline.values.References;
+import dev.vatline.values.Scalar;
 import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes and ends the vats of one kernel.
@@ -41,12 +43,8 @@ record Builder(
 
     Remote build(Order order) {
         String program = order.program();
-        if (!program.isEmpty() && (!installed.containsKey(program) || fetching.containsKey(program))) {
-            Promise<Void> fetch = fetching.get(program);
-            if (fetch == null) {
-                fetch = hosts.shardOf(program).subscribe(program, hosts.ownKernel());
-                fetching.put(program, fetch);
-            }
+        Promise<Void> fetch = fetch(program);
+        if (fetch != null) {
             return waits.after(fetch).fetched(order, fetch);
         }
         TurnScope scope = hosts.scope();
@@ -71,7 +69,31 @@ record Builder(
         return construction;
     }
 
+    Promise<Void> prepareFor(String program) {
+        Promise<Void> fetch = fetch(program);
+        return fetch == null ? Promise.done() : waits.after(fetch).prepared(program, fetch);
+    }
+
+    Promise<Void> prepared(String program, Promise<Void> fetch) {
+        fetching.remove(program);
+        return fetch;
+    }
+
+    Promise<Void> dispatch(Remote root, int kernel) {
+        TurnScope scope = hosts.scope();
+        var move = new Act.MoveVat(hosts.nameOf(root), kernel, scope.delivery().fresh(Names.Kind.PROMISE));
+        scope.add(move, 0);
+        return References.promise(scope.handle(move.promise()), Scalar.VOID);
+    }
+
     void demolish(Remote root) {
         hosts.scope().add(new Act.EndVat(hosts.nameOf(root)), 0);
+    }
+    /** What to wait for until this kernel has a program, or null if it has it. */
+    private @Nullable Promise<Void> fetch(String program) {
+        if (!program.isEmpty() && !installed.containsKey(program) && !fetching.containsKey(program)) {
+            fetching.put(program, hosts.shardOf(program).subscribe(program, hosts.ownKernel()));
+        }
+        return fetching.get(program);
     }
 }

@@ -5,6 +5,7 @@ import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.Packed;
 import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
@@ -28,6 +29,18 @@ public interface Host extends FrontDesk {
 
     /** At the name's shard. */
     Promise<Void> unregister(String name, Reach reach);
+
+    /** At the name's shard. */
+    Promise<Directory.Entry> relocate(Move move, Reach reach);
+
+    /** From its own kernel, which wants no answer and no record of a refusal. */
+    void rebalance(String name, int kernel);
+
+    /** At the kernel that a vat is about to move to. */
+    Promise<Void> prepareFor(String program);
+
+    /** At the kernel that has the vat. */
+    Promise<Void> dispatch(Remote root, int kernel);
 
     /** At every shard. */
     Promise<List<Directory.Entry>> listShard(String prefix, String after, int limit, Reach reach);
@@ -81,7 +94,7 @@ public interface Host extends FrontDesk {
     Promise<List<String>> unlistLost(String from);
 
     /** At the heir of the name's shard, as are the next two. */
-    Promise<List<String>> inheritVat(String name, Remote root, String program, String className);
+    Promise<List<String>> inheritVat(String name, Remote root, String program, String className, int kernel);
 
     Promise<List<String>> inheritSession(String holder, String name, int kernel);
 

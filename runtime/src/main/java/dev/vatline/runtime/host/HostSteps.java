@@ -4,6 +4,7 @@ import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.List;
@@ -36,6 +37,16 @@ interface HostSteps {
     Promise<List<Directory.Entry>> goOnListing(ShardListing listing);
 
     Promise<Integer> located(Promise<List<Directory.Entry>> entry);
+
+    Promise<Directory.Entry> startMove(Move move, Promise<Remote> root);
+
+    Promise<Directory.Entry> sendVat(String name, int target, Promise<Void> prepared);
+
+    Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved);
+
+    void rebalanced();
+
+    Promise<Void> prepared(String program, Promise<Void> fetch);
 
     Remote buildIn(Promise<Integer> kernel, Order order);
 

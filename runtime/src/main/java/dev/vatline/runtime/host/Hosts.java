@@ -10,6 +10,7 @@ import dev.vatline.values.Values;
 import dev.vatline.values.directory.Order;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -45,28 +46,31 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
 
     /** The host of the kernel that gets a vat which is not placed beside another. */
     Host chosenFor(Order order) {
+        return at(chooseKernel(order.name(), order.kernel(), order.region()));
+    }
+
+    int chooseKernel(String name, Optional<Integer> number, Optional<String> region) {
         List<String> regions = topology.regions();
-        if (order.kernel().isPresent()) {
-            int kernel = order.kernel().get();
+        if (number.isPresent()) {
+            int kernel = number.get();
             if (kernel < 0 || kernel >= regions.size()) {
                 throw new Refusals.NoSuchPlace("there is no kernel " + kernel + ": there are " + regions.size());
             }
             if (topology.isAbandoned(kernel)) {
                 throw new Refusals.NoSuchPlace("kernel " + kernel + " has been abandoned");
             }
-            return at(kernel);
+            return kernel;
         }
         int[] candidates = liveKernels()
-                .filter(kernel ->
-                        order.region().map(regions.get(kernel)::equals).orElse(true))
+                .filter(kernel -> region.map(regions.get(kernel)::equals).orElse(true))
                 .toArray();
         if (candidates.length == 0) {
             throw new Refusals.NoSuchPlace("there is no region "
-                    + Values.quote(order.region().orElse("")) + ": there are "
+                    + Values.quote(region.orElse("")) + ": there are "
                     + new TreeSet<>(liveKernels().mapToObj(this::regionOf).toList()));
         }
         // With no region and no growth this is the name's shard, so a lookup adds no hop.
-        return at(candidates[Math.floorMod(hash(order.name()), candidates.length)]);
+        return candidates[Math.floorMod(hash(name), candidates.length)];
     }
 
     IntStream liveKernels() {
@@ -84,6 +88,11 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
     Grant grant() {
         byte[] grant = scope.delivery().grant();
         return grant == null ? null : Grant.decode(grant);
+    }
+
+    /** The vat must have been built. */
+    int kernelOf(Shard.Listing vat) {
+        return vat.kernel().orElseGet(() -> Names.maker(nameOf(vat.root())));
     }
 
     long nameOf(Remote reference) {

@@ -22,6 +22,7 @@ import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -33,7 +34,6 @@ public final class KernelPrograms implements Programs {
 
     private static final Code HOST_CODE = Code.of(SystemObject.class.getClassLoader());
 
-    private final int kernel;
     private final Topology topology;
     private final Code classPath;
     private final ProgramCache cache;
@@ -46,8 +46,8 @@ public final class KernelPrograms implements Programs {
     /** The digest that each program has had loaded ahead. That is tried once, so no vat waits for ever. */
     private final Map<String, String> wanted = new HashMap<>();
 
-    public KernelPrograms(int kernel, Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime) {
-        this.kernel = kernel;
+    public KernelPrograms(Topology topology, Code classPath, ProgramCache cache, Duration keyLifetime) {
+
         this.topology = topology;
         this.classPath = classPath;
         this.cache = cache;
@@ -79,6 +79,11 @@ public final class KernelPrograms implements Programs {
     public boolean isReady(Delivery vat) {
         return installed.containsKey(vat.program())
                 || !cache.isLoading(wanted.computeIfAbsent(vat.program(), _ -> startLoading(vat)));
+    }
+
+    @Override
+    public Value requestToMove(Delivery vat, int kernel) {
+        return Values.message("rebalance", List.of(vat.vatName(), kernel), new TurnScope(vat));
     }
 
     ProgramCache cache() {
@@ -156,6 +161,7 @@ public final class KernelPrograms implements Programs {
     }
 
     private Directory directory(TurnScope scope) {
-        return new HostDirectory(scope, kernel, scope.delivery().program());
+        return new HostDirectory(
+                scope, scope.delivery().birthKernel(), scope.delivery().program());
     }
 }

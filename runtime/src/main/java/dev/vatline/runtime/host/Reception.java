@@ -7,6 +7,7 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.runtime.Grant;
 import dev.vatline.values.Packed;
+import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.util.ArrayList;
@@ -70,6 +71,13 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         requireAdministrator("end vats");
         Refusals.checkName("vat", name);
         return hosts().shardOf(name).unregister(name, reachOf(caller));
+    }
+
+    @Override
+    public Promise<Directory.Entry> move(Move move) {
+        requireAdministrator("move vats");
+        Refusals.checkName("vat", move.name());
+        return hosts().shardOf(move.name()).relocate(move, Reach.UNLIMITED);
     }
 
     @Override

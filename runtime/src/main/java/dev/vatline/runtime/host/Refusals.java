@@ -42,6 +42,12 @@ final class Refusals {
         }
     }
 
+    static final class VatIsPlaced extends Refusal {
+        VatIsPlaced(String message) {
+            super(message);
+        }
+    }
+
     static final class NoSuchPlace extends Refusal {
         NoSuchPlace(String message) {
             super(message);

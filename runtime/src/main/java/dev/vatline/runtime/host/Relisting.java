@@ -50,10 +50,11 @@ record Relisting(
         List<Resident> page = hosts.scope().delivery().residents(afterId, STEP_ROWS);
         List<Promise<List<String>>> parts = new ArrayList<>();
         for (Resident resident : page) {
-            if (resident instanceof Resident.Named vat && heirs.get(hosts.shardNumber(vat.name())) >= 0) {
+            if (resident instanceof Resident.Named vat && mayBeUnlisted(vat, heirs)) {
                 Remote root = References.proxy(hosts.scope().handle(vat.root()), Remote.class);
                 parts.add(heirOf(vat.name(), heirs)
-                        .inheritVat(vat.name(), root, vat.program(), SavedState.className(vat.state())));
+                        .inheritVat(
+                                vat.name(), root, vat.program(), SavedState.className(vat.state()), hosts.ownKernel()));
             } else if (resident instanceof Resident.Session session
                     && heirs.get(hosts.shardNumber(session.name())) >= 0) {
                 parts.add(heirOf(session.name(), heirs)
@@ -78,7 +79,7 @@ record Relisting(
         Table.Page<String, Shard.Listing> page = vats.read(vats.range(from, null), STEP_ROWS);
         for (Table.Row<String, Shard.Listing> row : page.rows()) {
             long root = hosts.nameOf(row.value().root());
-            if (!Names.isPromise(root) && hosts.topology().isAbandoned(Names.maker(root))) {
+            if (!Names.isPromise(root) && hosts.topology().isAbandoned(hosts.kernelOf(row.value()))) {
                 vats.remove(row.key());
             }
         }
@@ -91,7 +92,7 @@ record Relisting(
     Promise<List<String>> inheritVat(String name, Shard.Listing listing) {
         long root = hosts.nameOf(listing.root());
         Shard.Listing rival = vats.get(name);
-        if (rival == null || hosts.topology().isAbandoned(Names.maker(hosts.nameOf(rival.root())))) {
+        if (rival == null || hosts.topology().isAbandoned(hosts.kernelOf(rival))) {
             vats.put(name, listing);
         } else if (hosts.nameOf(rival.root()) != root) {
             String other = IntStream.iterate(2, number -> number + 1)
@@ -116,7 +117,13 @@ record Relisting(
                 : waits.after(parts, null).joinNotes(parts);
     }
 
+    /** If it has moved here, its last kernel may have been lost before its shard heard of that. */
+    private boolean mayBeUnlisted(Resident.Named vat, List<Integer> heirs) {
+        return heirs.get(hosts.shardNumber(vat.name())) >= 0 || Names.maker(vat.id()) != hosts.ownKernel();
+    }
+
     private Host heirOf(String name, List<Integer> heirs) {
-        return hosts.at(heirs.get(hosts.shardNumber(name)));
+        int heir = heirs.get(hosts.shardNumber(name));
+        return heir < 0 ? hosts.shardOf(name) : hosts.at(heir);
     }
 }

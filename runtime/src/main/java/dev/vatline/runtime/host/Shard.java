@@ -19,14 +19,36 @@ import org.jspecify.annotations.Nullable;
  * they arrive, so those that find its vat still being built wait in a queue.
  *
  * @param queues for each name that has a queue, the result of its last request
+ * @param moves for each name whose vat is moving, the result of that
  */
-record Shard(Table<String, Listing> vats, Table<String, Remote> queues, Hosts hosts, Waits waits) {
+record Shard(
+        Table<String, Listing> vats,
+        Table<String, Remote> queues,
+        Table<String, Promise<Directory.Entry>> moves,
+        Hosts hosts,
+        Waits waits) {
     /**
      * One name.
      *
      * @param root the vat's first object, or a promise for it while the vat is being built
+     * @param tie absent if the first release made it, which kept no record of that
+     * @param kernel present once it has moved
      */
-    record Listing(Remote root, String program, String className) {}
+    record Listing(
+            Remote root, String program, String className, Optional<Relocation.Tie> tie, Optional<Integer> kernel) {
+        Listing builtAs(Remote built) {
+            return new Listing(built, program, className, tie, kernel);
+        }
+
+        Listing in(int newKernel) {
+            return new Listing(root, program, className, tie, Optional.of(newKernel));
+        }
+
+        Listing withCompanion() {
+            boolean isFree = tie.orElse(Relocation.Tie.NONE) == Relocation.Tie.NONE;
+            return isFree ? new Listing(root, program, className, Optional.of(Relocation.Tie.COMPANION), kernel) : this;
+        }
+    }
 
     /** Two vats that are each placed beside the other would otherwise wait for ever. */
     private static final Duration NEIGHBOUR_TIMEOUT = Duration.ofMinutes(1);
@@ -64,7 +86,12 @@ record Shard(Table<String, Listing> vats, Table<String, Remote> queues, Hosts ho
                 : hosts.chosenFor(order).build(order);
         // The creator hears through this step, so that after a failure it finds the name free.
         Remote root = waits.after(built).registered(order.name(), Promise.of(built));
-        vats.put(order.name(), new Listing(root, order.program(), order.className()));
+        Relocation.Tie tie = order.beside().isPresent()
+                ? Relocation.Tie.NEIGHBOUR
+                : order.kernel().isPresent() ? Relocation.Tie.KERNEL : Relocation.Tie.NONE;
+        vats.put(
+                order.name(),
+                new Listing(root, order.program(), order.className(), Optional.of(tie), Optional.empty()));
         return root;
     }
 
@@ -73,13 +100,16 @@ record Shard(Table<String, Listing> vats, Table<String, Remote> queues, Hosts ho
             vats.remove(name);
             return built;
         }
-        Listing listing = listing(name, Reach.UNLIMITED);
-        vats.put(name, new Listing(built.get(), listing.program(), listing.className()));
+        vats.put(name, listing(name, Reach.UNLIMITED).builtAs(built.get()));
         return built.get();
     }
 
     Promise<Void> unregister(String name, Reach reach) {
-        return inOrder(name, () -> unregisterBuilt(name, reach), steps -> steps.unregisterBuilt(name, reach));
+        Remote ahead = ahead(name);
+        Remote awaited = ahead == null ? moves.get(name) : ahead;
+        return awaited == null
+                ? unregisterBuilt(name, reach)
+                : enqueue(name, awaited, steps -> steps.unregisterBuilt(name, reach));
     }
 
     Promise<Void> unregisterBuilt(String name, Reach reach) {
@@ -88,8 +118,13 @@ record Shard(Table<String, Listing> vats, Table<String, Remote> queues, Hosts ho
         if (!isBuilt(root)) {
             return waits.after(root).unregisterBuilt(name, reach);
         }
+        Promise<Directory.Entry> move = moves.get(name);
+        if (move != null) {
+            return waits.after(move).unregisterBuilt(name, reach);
+        }
+        int kernel = hosts.kernelOf(listing(name, reach));
         vats.remove(name);
-        return hosts.at(kernelOf(root)).demolish(root);
+        return hosts.at(kernel).demolish(root);
     }
 
     /** The name's entry, or none. */
@@ -105,7 +140,7 @@ record Shard(Table<String, Listing> vats, Table<String, Remote> queues, Hosts ho
     }
 
     Directory.Entry entry(String name, Listing vat) {
-        int kernel = kernelOf(vat.root());
+        int kernel = hosts.kernelOf(vat);
         return new Directory.Entry(name, vat.program(), vat.className(), kernel, hosts.regionOf(kernel));
     }
 
@@ -116,11 +151,21 @@ record Shard(Table<String, Listing> vats, Table<String, Remote> queues, Hosts ho
                 : waits.after(List.of(entry), NEIGHBOUR_TIMEOUT).located(entry);
     }
 
-    static Promise<Integer> located(Promise<List<Directory.Entry>> entry) {
-        return Promise.of(
-                entry.succeeded() && !entry.get().isEmpty()
-                        ? entry.get().getFirst().kernel()
-                        : NOWHERE);
+    /** A vat is about to be made beside this one, which from now on stays where it is, or where it is going. */
+    Promise<Integer> located(Promise<List<Directory.Entry>> entry) {
+        if (!entry.succeeded() || entry.get().isEmpty()) {
+            return Promise.of(NOWHERE);
+        }
+        String name = entry.get().getFirst().name();
+        Promise<Directory.Entry> move = moves.get(name);
+        Listing vat = vats.get(name);
+        if (move != null) {
+            return waits.after(move).located(entry);
+        } else if (vat == null || !isBuilt(vat.root())) {
+            return Promise.of(entry.get().getFirst().kernel());
+        }
+        vats.put(name, vat.withCompanion());
+        return Promise.of(hosts.kernelOf(vat));
     }
 
     /** A request that format 1 saved has not asked for its neighbour's kernel yet. */
@@ -157,25 +202,22 @@ record Shard(Table<String, Listing> vats, Table<String, Remote> queues, Hosts ho
 
     private <R extends Remote> R inOrder(String name, Supplier<R> now, Function<HostSteps, R> later) {
         Remote ahead = ahead(name);
-        if (ahead == null) {
-            return now.get();
-        }
+        return ahead == null ? now.get() : enqueue(name, ahead, later);
+    }
+
+    private <R extends Remote> R enqueue(String name, Remote ahead, Function<HostSteps, R> later) {
         R result = later.apply(waits.after(ahead));
         queues.put(name, result);
         waits.after(result).leftQueue(name);
         return result;
     }
 
-    private Listing listing(String name, Reach reach) {
+    Listing listing(String name, Reach reach) {
         Listing listing = vats.get(name);
         if (listing == null) {
             throw new Refusals.NoSuchVat(name);
         }
         reach.check(name, listing.program());
         return listing;
-    }
-
-    private int kernelOf(Remote root) {
-        return Names.maker(hosts.nameOf(root));
     }
 }

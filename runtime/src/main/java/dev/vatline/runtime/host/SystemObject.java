@@ -7,6 +7,7 @@ import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.values.Packed;
+import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class SystemObject extends Reception {
 
     private final Table<KeyedCalls.Key, KeyedCalls.First> keyedCalls = table();
     private final Table<String, Remote> queues = table();
+    private final Table<String, Promise<Directory.Entry>> moves = table();
     private final Table<Long, UnusedTicket> tickets = table();
     private final Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
 
@@ -213,7 +215,51 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<Integer> located(Promise<List<Directory.Entry>> entry) {
-        return Shard.located(entry);
+        return shard().located(entry);
+    }
+
+    @Override
+    public Promise<Directory.Entry> relocate(Move move, Reach reach) {
+        return relocation().request(move, reach);
+    }
+
+    @Override
+    public void rebalance(String name, int kernel) {
+        requireHost();
+        after(move(Move.to(name, kernel, Move.Authority.BALANCING))).rebalanced();
+    }
+
+    @Override
+    public void rebalanced() {}
+
+    @Override
+    public Promise<Directory.Entry> startMove(Move move, Promise<Remote> root) {
+        return relocation().start(move, root);
+    }
+
+    @Override
+    public Promise<Void> prepareFor(String program) {
+        return builder().prepareFor(program);
+    }
+
+    @Override
+    public Promise<Void> prepared(String program, Promise<Void> fetch) {
+        return builder().prepared(program, fetch);
+    }
+
+    @Override
+    public Promise<Directory.Entry> sendVat(String name, int target, Promise<Void> prepared) {
+        return relocation().send(name, target, prepared);
+    }
+
+    @Override
+    public Promise<Void> dispatch(Remote root, int kernel) {
+        return builder().dispatch(root, kernel);
+    }
+
+    @Override
+    public Promise<Directory.Entry> finishMove(String name, int target, Promise<Void> moved) {
+        return relocation().finish(name, target, moved);
     }
 
     @Override
@@ -338,9 +384,10 @@ public final class SystemObject extends Reception {
     }
 
     @Override
-    public Promise<List<String>> inheritVat(String name, Remote root, String program, String className) {
+    public Promise<List<String>> inheritVat(String name, Remote root, String program, String className, int kernel) {
         requireHost();
-        return relisting().inheritVat(name, new Shard.Listing(root, program, className));
+        return relisting()
+                .inheritVat(name, new Shard.Listing(root, program, className, Optional.empty(), Optional.of(kernel)));
     }
 
     @Override
@@ -372,7 +419,11 @@ public final class SystemObject extends Reception {
 
     private Shard shard() {
         requireHost();
-        return new Shard(vats, queues, hosts, this::waitFor);
+        return new Shard(vats, queues, moves, hosts, this::waitFor);
+    }
+
+    private Relocation relocation() {
+        return new Relocation(shard(), hosts, this::waitFor);
     }
 
     private Builder builder() {

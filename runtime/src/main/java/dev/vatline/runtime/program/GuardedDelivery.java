@@ -93,6 +93,11 @@ public final class GuardedDelivery implements Delivery {
     }
 
     @Override
+    public int birthKernel() {
+        return kernel.birthKernel();
+    }
+
+    @Override
     public long object() {
         return kernel.object();
     }

@@ -25,6 +25,8 @@ public enum Chore {
     SURVEY,
     /** Changes the placement, if the cluster can have either. */
     CONVERT,
-    /** Loses a region for good, and abandons its kernels. A run with this chore has no other. */
-    ABANDON
+    /** Loses a region for good, and abandons its kernels. A run with this chore has no other, but for {@link #MOVE_VATS}. */
+    ABANDON,
+    /** Moves every vat from kernel to kernel, as often as it can. */
+    MOVE_VATS
 }

@@ -2,7 +2,11 @@ package dev.vatline.simulator.random;
 
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.order.Survey;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
@@ -55,6 +59,7 @@ final class Operator {
     private final SplittableRandom dice;
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private @Nullable SimulatedNode returning;
+    private @Nullable VatMover mover;
 
     Operator(World world, Setting setting) {
         this.world = world;
@@ -64,6 +69,10 @@ final class Operator {
 
     /** Comes before the programs start. */
     void prepare() {
+        if (has(Chore.MOVE_VATS)) {
+            mover = new VatMover(
+                    world, world.clientProcess("mover", "east", this::configure).client(), setting.seed());
+        }
         if (has(Chore.REVOKE)) {
             world.await(amend(new Amendment.Issue(new Token(TOKEN, Tokens.digest(SECRET), Grant.everything(TOKEN)))));
             Client client = connect("holder");
@@ -80,6 +89,9 @@ final class Operator {
 
     /** Comes as the faults start. */
     void start() {
+        if (mover != null) {
+            mover.start(setting.vats());
+        }
         SimulatedNode dead = returning;
         if (dead != null) {
             soon(() -> CompletableFuture.runAsync(dead::restart, Runnable::run));
@@ -104,6 +116,26 @@ final class Operator {
         }
     }
 
+    /** Comes once lost regions have been abandoned. Notes each vat's kernel, which is an abandoned one if no other has it. */
+    void finishMoves(Map<String, Integer> homes) {
+        if (mover == null) {
+            return;
+        }
+        mover.finish();
+        world.settle();
+        int lost = world.map().heirs().getFirst().abandoned();
+        homes.replaceAll((_, kernel) -> kernel < 0 ? kernel : lost);
+        for (int kernel : world.kernelIds()) {
+            for (Fact fact : world.kernel(kernel)
+                    .examine(Query.of(Range.all(Space.VATS)))
+                    .facts()) {
+                if (fact instanceof Fact.Hosted vat && !vat.isSession()) {
+                    homes.replace(vat.name(), kernel);
+                }
+            }
+        }
+    }
+
     /** Comes once the world has healed. */
     void finish() {
         if (setting.chores().isEmpty()) {
@@ -112,6 +144,9 @@ final class Operator {
         if (has(Chore.STOP)) {
             world.run(STOPPING);
             world.heal();
+        }
+        if (mover != null) {
+            mover.finish();
         }
         unfinished.forEach(world::await);
         awaitHealth();

@@ -123,7 +123,7 @@ public final class RandomRun {
                 ? outsiders.getLast().die(world)
                 : CompletableFuture.completedFuture(null);
         if (setting.chores().contains(Chore.ABANDON)) {
-            loseRegions(world, "v" + doomed);
+            loseRegions(world, operator, "v" + doomed);
         }
         world.run(Duration.ofMillis(spanMillis + dice.nextInt(3000)));
         faults = schedule.count();
@@ -143,10 +143,11 @@ public final class RandomRun {
         return !(isHealed && setting.chores().contains(Chore.OUTLIVE));
     }
 
-    private void loseRegions(World world, String mayHaveEnded) {
+    private void loseRegions(World world, Operator operator, String mayHaveEnded) {
         recorder.add(new Step("operator", 0, LostRegions.MAY_BE_LOST));
         loss = new LostRegions(world, setting);
         loss.play();
+        operator.finishMoves(homes);
         homes.forEach((vat, kernel) -> {
             if (kernel >= 0 && world.map().kernel(kernel).isAbandoned()) {
                 recorder.add(new Step("operator", 0, new Event.Ended(vat)));

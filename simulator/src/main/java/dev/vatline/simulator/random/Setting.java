@@ -114,6 +114,13 @@ public record Setting(
                 false);
     }
 
+    /** This run, with its vats moving all the time. */
+    public Setting withMoves() {
+        Set<Chore> more = EnumSet.of(Chore.MOVE_VATS);
+        more.addAll(chores);
+        return new Setting(seed, regions, nodesPerRegion, replicas, vats, clients, faults, more, temperament, false);
+    }
+
     /** A cut ends a client, so such a run has none but its director. */
     boolean isCut() {
         return isPaced() && clients == 0 && vats <= 5 && seed % 8 == 0;

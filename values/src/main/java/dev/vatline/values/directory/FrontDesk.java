@@ -40,6 +40,9 @@ public interface FrontDesk extends Remote {
 
     Promise<Void> end(String name, String caller);
 
+    /** The result is the vat's entry, once it runs in its new kernel. If that fails, it goes on where it was. */
+    Promise<Directory.Entry> move(Move move);
+
     /** The kernel that has the caller's lasting session of this name. The first kernel to be asked gets it. */
     Promise<Integer> claimSession(String name);
 

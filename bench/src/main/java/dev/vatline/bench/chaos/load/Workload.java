@@ -20,6 +20,8 @@ public final class Workload implements AutoCloseable {
     private final List<Shift> shifts = new ArrayList<>();
     private final ChainTimes times;
     private final Network network;
+    private final Shuffling shuffling;
+    private long moves;
 
     /**
      * Builds the settlement network, and connects the clients.
@@ -30,6 +32,7 @@ public final class Workload implements AutoCloseable {
     public Workload(ClientOptions options, boolean everyRegion, double delayMillis, SplittableRandom random) {
         this.options = options;
         this.times = new ChainTimes(delayMillis);
+        String prefix = "chaos-" + UUID.randomUUID().toString().substring(0, 8) + "-";
         List<ClusterMap.Seat> seats;
         try (Client client = Client.connect(options)) {
             ClusterMap map = client.clusterMap();
@@ -37,7 +40,7 @@ public final class Workload implements AutoCloseable {
             seats = map.kernels().stream()
                     .filter(seat -> everyRegion || seat.region().equals(home))
                     .toList();
-            network = Network.over(map, "chaos-" + UUID.randomUUID().toString().substring(0, 8) + "-", random);
+            network = Network.over(map, prefix, random);
             network.build(client, founder);
         }
         try {
@@ -48,6 +51,7 @@ public final class Workload implements AutoCloseable {
                 shifts.add(new Shift("client" + index, own, network, times, random.split()));
             }
             shifts.parallelStream().forEach(Shift::prepare);
+            shuffling = new Shuffling(options, prefix, new SplittableRandom(prefix.hashCode()));
         } catch (RuntimeException failure) {
             shifts.forEach(Shift::close);
             throw failure;
@@ -55,8 +59,14 @@ public final class Workload implements AutoCloseable {
     }
 
     /** A job is about eight calls. */
-    public void start(double jobsPerSecond) {
+    public void start(double jobsPerSecond, double movesPerSecond) {
+        shuffling.start(movesPerSecond);
         shifts.forEach(shift -> shift.start(jobsPerSecond / shifts.size()));
+    }
+
+    /** How many times a vat has been moved, once it has stopped. */
+    public long moves() {
+        return moves;
     }
 
     public ChainTimes times() {
@@ -66,6 +76,7 @@ public final class Workload implements AutoCloseable {
     /** Starts no more jobs, waits for those under way, and returns what the clients recorded. */
     public List<Step> stop(Duration patience) throws InterruptedException {
         shifts.forEach(Shift::stop);
+        moves = shuffling.stop(patience);
         long startNanos = System.nanoTime();
         while (!shifts.stream().allMatch(Shift::isIdle) && System.nanoTime() - startNanos < patience.toNanos()) {
             Thread.sleep(POLL_MILLIS);
@@ -92,6 +103,7 @@ public final class Workload implements AutoCloseable {
 
     @Override
     public void close() {
+        shuffling.close();
         shifts.forEach(Shift::close);
     }
 }

@@ -1,0 +1,88 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Directory;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.values.directory.Move;
+import dev.vatline.wire.Act;
+import java.util.Optional;
+
+/**
+ * Moves the vats whose names are in one shard. It has the target fetch the program, has the source's kernel move the vat, and
+ * records the new kernel. Lookups go on meanwhile. Another move, an end, and the making of a vat beside it wait.
+ */
+record Relocation(Shard shard, Hosts hosts, Waits waits) {
+    /** What keeps a vat in its kernel. */
+    enum Tie {
+        NONE(""),
+        KERNEL("it was created on its kernel by number"),
+        NEIGHBOUR("it was created beside another vat"),
+        COMPANION("another vat was created beside it");
+
+        private final String reason;
+
+        Tie(String reason) {
+            this.reason = reason;
+        }
+    }
+
+    /** It takes its place among the requests about the name by looking that up. */
+    Promise<Directory.Entry> request(Move move, Reach reach) {
+        Promise<Remote> root = Promise.of(shard.find(move.name(), reach));
+        return waits.after(root).startMove(move, root);
+    }
+
+    Promise<Directory.Entry> start(Move move, Promise<Remote> root) {
+        Promise<Directory.Entry> earlier = shard.moves().get(move.name());
+        if (earlier != null) {
+            return waits.after(earlier).startMove(move, root);
+        }
+        Shard.Listing vat = shard.vats().get(move.name());
+        if (vat == null || !root.succeeded() || hosts.nameOf(root.get()) != hosts.nameOf(vat.root())) {
+            throw new Refusals.NoSuchVat(move.name());
+        }
+        int source = hosts.kernelOf(vat);
+        boolean isInRegion = move.region().equals(Optional.of(hosts.regionOf(source)));
+        int target = isInRegion ? source : hosts.chooseKernel(move.name(), move.kernel(), move.region());
+        if (target == source) {
+            return Promise.of(shard.entry(move.name(), vat));
+        }
+        check(move, vat, source, target);
+        Promise<Void> prepared = hosts.at(target).prepareFor(vat.program());
+        Promise<Directory.Entry> result = waits.after(prepared).sendVat(move.name(), target, prepared);
+        shard.moves().put(move.name(), result);
+        return result;
+    }
+
+    Promise<Directory.Entry> send(String name, int target, Promise<Void> prepared) {
+        if (!prepared.succeeded()) {
+            return finish(name, target, prepared);
+        }
+        Shard.Listing vat = shard.listing(name, Reach.UNLIMITED);
+        Promise<Void> moved = hosts.at(hosts.kernelOf(vat)).dispatch(vat.root(), target);
+        return waits.after(moved).finishMove(name, target, moved);
+    }
+
+    Promise<Directory.Entry> finish(String name, int target, Promise<Void> moved) {
+        shard.moves().remove(name);
+        if (!moved.succeeded()) {
+            return Promise.failed(moved.failure().orElseThrow());
+        }
+        Shard.Listing vat = shard.listing(name, Reach.UNLIMITED).in(target);
+        shard.vats().put(name, vat);
+        hosts.scope().add(new Act.Locate(hosts.nameOf(vat.root())), 0);
+        return Promise.of(shard.entry(name, vat));
+    }
+
+    private void check(Move move, Shard.Listing vat, int source, int target) {
+        Tie tie = vat.tie().orElse(Tie.NONE);
+        if (tie != Tie.NONE && move.authority() != Move.Authority.FORCED) {
+            throw new Refusals.VatIsPlaced(move.name() + " stays in kernel " + source + ", because " + tie.reason
+                    + ": use --force to move it all the same");
+        }
+        if (move.authority() == Move.Authority.BALANCING
+                && (vat.tie().isEmpty() || !hosts.regionOf(source).equals(hosts.regionOf(target)))) {
+            throw new Refusals.VatIsPlaced(move.name() + " moves there only if an operator asks");
+        }
+    }
+}

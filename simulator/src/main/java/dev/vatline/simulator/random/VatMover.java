@@ -1,0 +1,69 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.api.Failure;
+import dev.vatline.client.Client;
+import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** Moves every vat of a run to a random kernel, again and again and all at once, until it is told to finish. */
+final class VatMover {
+    private static final int LONGEST_REST_MILLIS = 300;
+
+    /** The vat was ended, a kernel was away for a minute, the mover's own session passed a low cap, or a region was lost. */
+    private static final Set<String> EXCUSES =
+            Set.of("NoSuchVat", "MoveFailed", "ConnectionCut", "Abandoned", "NoSuchPlace");
+
+    private final World world;
+    private final Client client;
+    private final SplittableRandom dice;
+    private final int kernels;
+    private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
+    private boolean isFinishing;
+
+    VatMover(World world, Client client, long seed) {
+        this.world = world;
+        this.client = client;
+        dice = new SplittableRandom(seed * 47);
+        kernels = world.kernelIds().size();
+        client.kernel();
+    }
+
+    void start(int vats) {
+        for (int vat = 0; vat < vats; vat++) {
+            unfinished.add(new CompletableFuture<>());
+            moveSoon("v" + vat, unfinished.getLast());
+        }
+    }
+
+    void finish() {
+        isFinishing = true;
+        unfinished.forEach(world::await);
+        client.close();
+    }
+
+    private void moveSoon(String vat, CompletableFuture<Void> done) {
+        world.after(Duration.ofMillis(dice.nextInt(LONGEST_REST_MILLIS)), () -> {
+            if (isFinishing || client.ended().isDone()) {
+                done.complete(null);
+                return;
+            }
+            int kernel = dice.nextInt(kernels);
+            var _ = client.future(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)))
+                    .whenComplete((entry, error) -> {
+                        if (error == null && entry.kernel() == kernel) {
+                            moveSoon(vat, done);
+                        } else if (error instanceof Failure failure && EXCUSES.contains(failure.type())) {
+                            done.complete(null);
+                        } else {
+                            done.completeExceptionally(new AssertionError("a move gave " + entry, error));
+                        }
+                    });
+        });
+    }
+}
