@@ -96,7 +96,10 @@ final class Director {
     /** Moves a vat to any other kernel, without waiting for its last move to settle. */
     private void moveVat(int index) {
         String name = "v" + index;
-        if (plan.kernels() > 1 && !ended.contains(name) && !isMoving(name)) {
+        // Many requests at once would get its own session cut.
+        boolean isBusy = rig.has(Weather.CUTS)
+                && List.copyOf(moves.keySet()).stream().filter(this::isMoving).count() > 1;
+        if (!isBusy && plan.kernels() > 1 && !ended.contains(name) && !isMoving(name)) {
             int from = kernelOf(name);
             int to = (from + rig.dice.nextInt(1, plan.kernels())) % plan.kernels();
             moves.put(

@@ -159,7 +159,7 @@ final class Locator {
     }
 
     Fact.@Nullable Hosted vat(long id) {
-        return probe.row(probe.kernelOf(id), Space.VATS, id, 0, Fact.Hosted.class);
+        return probe.vat(id);
     }
 
     /** A holder in words: a vat, a client, or a promise whose value has references in it. */

@@ -87,13 +87,22 @@ public final class Probe {
 
     /** The kernel that a vat is in, by its birth kernel's word. */
     int kernelOf(long vat) {
-        Integer kernel = homes.get(vat);
-        if (kernel == null) {
-            Fact.Whereabouts moved = row(Names.maker(vat), Space.WHEREABOUTS, vat, 0, Fact.Whereabouts.class);
-            kernel = moved == null ? Names.maker(vat) : moved.kernel();
-            homes.put(vat, kernel);
+        if (!homes.containsKey(vat)) {
+            var _ = vat(vat);
         }
-        return kernel;
+        return homes.getOrDefault(vat, Names.maker(vat));
+    }
+
+    /** A vat that has not moved costs one question. */
+    Fact.@Nullable Hosted vat(long id) {
+        Query either = Query.of(Range.row(Space.VATS, id, 0), Range.row(Space.WHEREABOUTS, id, 0));
+        Fact found = first(Names.maker(id), either, Fact.class);
+        if (found instanceof Fact.Whereabouts(int kernel)) {
+            homes.put(id, kernel);
+            return row(kernel, Space.VATS, id, 0, Fact.Hosted.class);
+        }
+        homes.put(id, Names.maker(id));
+        return (Fact.Hosted) found;
     }
 
     boolean isSilent(int kernel) {
