@@ -95,7 +95,7 @@ public final class ReleaseSender {
 
     /** Whether packets wait for entries that a follower has not been sent. */
     public boolean waitsFor(FollowerProgress follower) {
-        return waitsFor(follower, unsent) || waitsFor(follower, sent);
+        return (!unsent.isEmpty() && waitsFor(follower, unsent)) || (!sent.isEmpty() && waitsFor(follower, sent));
     }
 
     /** Sends the packets of the batches that the leader has synced. */

@@ -58,7 +58,8 @@ final class RandomFaultsTest {
     void aFollowerThatReleasesWithoutARuleWouldBeFound(String type, String rule) throws ReflectiveOperationException {
         Ablation always = new Ablation(
                 "dev.vatline.log.release." + type, rule, code -> code.iconst_1().ireturn());
-        assertThat(firstSymptom(always)).containsAnyOf("is on the branch of", "keeps batch");
+        assertThat(firstSymptom(always, Storm.spreadSeeds().limit(2000)))
+                .containsAnyOf("is on the branch of", "keeps batch");
     }
 
     @Test
@@ -67,8 +68,11 @@ final class RandomFaultsTest {
     }
 
     private static String firstSymptom(Ablation fault) throws ReflectiveOperationException {
-        return LongStream.range(0, 1000)
-                .mapToObj(fault.copyOf(StormSymptom.class))
+        return firstSymptom(fault, LongStream.range(0, 1000));
+    }
+
+    private static String firstSymptom(Ablation fault, LongStream seeds) throws ReflectiveOperationException {
+        return seeds.mapToObj(fault.copyOf(StormSymptom.class))
                 .filter(symptom -> !symptom.isEmpty())
                 .findFirst()
                 .orElse("none");

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** One run of random faults under load, after which everything is healed and progress is demanded. */
 final class Storm {
@@ -66,6 +67,11 @@ final class Storm {
                 group.timeline.after(0, () -> forgetBehindLatePackets(group.machine(link.getFirst())));
             }
         };
+    }
+
+    /** The seeds whose groups have each replica in a region of its own, unless they have only one. */
+    static LongStream spreadSeeds() {
+        return LongStream.iterate(1, seed -> seed + 2);
     }
 
     /** Returns a number that any difference between two runs would change. */

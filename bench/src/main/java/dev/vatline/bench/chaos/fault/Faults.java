@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 public final class Faults {
     private static final String KILL_ALL = "kill every node";
     private static final String DESTROY_REGION = "destroy a region";
-    private static final String DESTROY_REGION_AND_RESTART = "destroy a region, restart a node";
+    private static final String DESTROY_REGION_AND_RESTART = "destroy a region and restart";
     private static final Set<String> ALONE = Set.of(KILL_ALL, DESTROY_REGION, DESTROY_REGION_AND_RESTART);
 
     /** By now every group has an elected leader, and has taken the vote from its member that is lost. */
