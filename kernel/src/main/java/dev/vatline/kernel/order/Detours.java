@@ -49,14 +49,16 @@ final class Detours {
     void relay(Envelope envelope, Frame arrived, int next) {
         long position = envelope.position();
         long earlier = envelope.frame() instanceof MoveFrame.Detour detour ? detour.position() : Position.NONE;
-        if (links.isAbandoned(next)) {
+        long vat = exports.vatOf(envelope.frame());
+if (links.isAbandoned(next)) {
             if (arrived instanceof Call call) {
                 replies.reject(call, Errors.abandoned(next));
             }
-            finish(position, earlier, lost(MoveFrame.objectOf(arrived)));
+            // Unless the vat is known to have been there, it may live on, and no later call must run in this one's place.
+finish(position, earlier, new MoveFrame.Reached(Position.NONE, MoveFrame.objectOf(arrived), next, !homes.knows(vat)));
             return;
         }
-        long vat = exports.vatOf(envelope.frame());
+        
         long[] after = Fence.union(gate.relayedFence(envelope), homes.fenceOf(vat));
         UnaryOperator<Frame> detour = inner -> new MoveFrame.Detour(vat, position, inner);
 
@@ -96,7 +98,7 @@ final class Detours {
     /** Strands the frames that were relayed to a kernel which has been abandoned. */
     void abandon(int peer) {
         for (long position : gate.relayedTo(peer)) {
-            finish(position, gate.endRelay(position).earlier(), lost(Names.NONE));
+            finish(position, gate.endRelay(position).earlier(), new MoveFrame.Reached(Position.NONE, Names.NONE, peer, true));
         }
     }
 
@@ -129,9 +131,7 @@ final class Detours {
         }
     }
 
-    private MoveFrame.Reached lost(long object) {
-        return new MoveFrame.Reached(Position.NONE, object, self, true);
-    }
+    
 
     private void tell(long position, MoveFrame.Reached reached) {
         links.post(Position.sender(position), Fence.NONE, true).fill(reached);

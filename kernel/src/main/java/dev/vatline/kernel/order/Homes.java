@@ -143,7 +143,11 @@ public final class Homes {
         return vats.size() == 0 && departed.size() == 0;
     }
 
-    boolean isSettled(long vat) {
+    boolean knows(long vat) {
+return vats.peek(vat, 0) != null;
+}
+
+boolean isSettled(long vat) {
         Whereabouts row = vats.peek(vat, 0);
         return row == null || row.isSettled;
     }

@@ -26,7 +26,9 @@ public sealed interface Repair {
     /** Deletes a ticket that a vat left behind before it was lost. */
     record Disown(long ticket) implements Repair {}
 
-    /** Turns a reference to where its object has moved, since the way there led through an abandoned kernel. */
+    /** Turns a reference to where its object has moved, since the way there led through an abandoned kernel.
+ * With no holder, it only tells the kernel.
+ */
     record Redirect(long holder, long object, int home) implements Repair {}
 
     /** Gives a connection the credit for calls that are lost. */

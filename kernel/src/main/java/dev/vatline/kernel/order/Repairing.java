@@ -65,7 +65,7 @@ public final class Repairing {
                         ? protocol.clists.edit(holder, object)
                         : null;
                 if (entry != null && entry.isUsable()) {
-                    protocol.handles.steer(entry.handle);
+                    protocol.handles.redirect(entry.handle, home);
                 }
             }
             case Repair.Close(long place, long ticket, boolean isSpliced) -> {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import java.util.Collections;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Answer;
@@ -68,6 +69,9 @@ public final class Survey extends Tally {
     private final List<Grip> grips = new ArrayList<>();
     private final List<Grip> routes = new ArrayList<>();
 
+/** Copies and forwarders too. A repair cannot change those, but their kernel can be told where to send. */
+private final List<Grip> hints = new ArrayList<>();
+
     /** Each position that something follows, by its home. */
     private final Set<Key> followed = new HashSet<>();
 
@@ -131,6 +135,7 @@ public final class Survey extends Tally {
             });
         }
         boolean isLast = !mustWait && repairs.isEmpty();
+hints.forEach(this::redirect);
         uncreditedBytes.forEach((key, bytes) -> {
             if (bytes > 0) {
                 add(key.kernel(), new Repair.Credit(key.vat(), key.connection(), bytes));
@@ -190,7 +195,7 @@ public final class Survey extends Tally {
         Handle handle = entry.handle;
         if (entry.isUnresolved()) {
             usedTickets.add(entry.ticket);
-        } else if (Names.kind(handle.name) == Names.Kind.OBJECT && entry.isUsable() && !abandoned.isEmpty()) {
+        } else if (entry.isUsable() && !abandoned.isEmpty()) {
             routes.add(new Grip(kernel, key.major(), handle, false));
         }
         if (entry.isUnresolved() && (entry.calls > 0 || entry.inheritance != null)) {
@@ -214,6 +219,9 @@ public final class Survey extends Tally {
     }
 
     private void follow(Handle handle) {
+if (abandoned.contains(handle.home)) {
+hints.add(new Grip(kernel, Names.NONE, handle, false));
+}
         follow(handle.home, Fence.with(handle.followed(), handle.refill));
     }
 
@@ -303,16 +311,19 @@ public final class Survey extends Tally {
 
     /** A handle with an old home finds its object by way of that, of the object's maker and of its vat's birth kernel. */
     private void redirect(Grip grip) {
-        long object = grip.handle.name;
-        Integer home = homes.get(object);
-        if (home != null
-                && home != grip.handle.home
-                && (abandoned.contains(grip.handle.home)
-                        || abandoned.contains(Names.maker(object))
-                        || abandoned.contains(Names.maker(vatOf(object, object))))) {
-            add(grip.kernel, new Repair.Redirect(grip.holder, object, home));
-        }
-    }
+long object = grip.handle.name;
+if (Names.kind(object) != Names.Kind.OBJECT || Names.isHost(object)) {
+return;
+}
+Integer home = homes.get(object);
+boolean isCutOff = abandoned.contains(grip.handle.home) || abandoned.contains(Names.maker(object)) || abandoned.contains(Names.maker(vatOf(object, object)));
+if (home != null && home != grip.handle.home && isCutOff) {
+add(grip.kernel, new Repair.Redirect(grip.holder, object, home));
+} else if (home == null && grip.holder != Names.NONE && !abandoned.contains(grip.handle.home)) {
+// It moved and was lost. Its calls now fail where they are made, like any others to an abandoned kernel.
+add(grip.kernel, new Repair.Redirect(grip.holder, object, Collections.min(abandoned)));
+}
+}
 
     /** Returns whether the reference stays broken. */
     private boolean review(Grip grip, boolean renews) {
