@@ -50,15 +50,19 @@ final class Detours {
         long position = envelope.position();
         long earlier = envelope.frame() instanceof MoveFrame.Detour detour ? detour.position() : Position.NONE;
         long vat = exports.vatOf(envelope.frame());
-if (links.isAbandoned(next)) {
+        if (links.isAbandoned(next)) {
             if (arrived instanceof Call call) {
                 replies.reject(call, Errors.abandoned(next));
             }
-            // Unless the vat is known to have been there, it may live on, and no later call must run in this one's place.
-finish(position, earlier, new MoveFrame.Reached(Position.NONE, MoveFrame.objectOf(arrived), next, !homes.knows(vat)));
+            // Unless the vat is known to have been there, it may live on, and no later call must run in this one's
+            // place.
+            finish(
+                    position,
+                    earlier,
+                    new MoveFrame.Reached(Position.NONE, MoveFrame.objectOf(arrived), next, !homes.knows(vat)));
             return;
         }
-        
+
         long[] after = Fence.union(gate.relayedFence(envelope), homes.fenceOf(vat));
         UnaryOperator<Frame> detour = inner -> new MoveFrame.Detour(vat, position, inner);
 
@@ -98,7 +102,10 @@ finish(position, earlier, new MoveFrame.Reached(Position.NONE, MoveFrame.objectO
     /** Strands the frames that were relayed to a kernel which has been abandoned. */
     void abandon(int peer) {
         for (long position : gate.relayedTo(peer)) {
-            finish(position, gate.endRelay(position).earlier(), new MoveFrame.Reached(Position.NONE, Names.NONE, peer, true));
+            finish(
+                    position,
+                    gate.endRelay(position).earlier(),
+                    new MoveFrame.Reached(Position.NONE, Names.NONE, peer, true));
         }
     }
 
@@ -130,8 +137,6 @@ finish(position, earlier, new MoveFrame.Reached(Position.NONE, MoveFrame.objectO
             retirement.notePassed(self);
         }
     }
-
-    
 
     private void tell(long position, MoveFrame.Reached reached) {
         links.post(Position.sender(position), Fence.NONE, true).fill(reached);

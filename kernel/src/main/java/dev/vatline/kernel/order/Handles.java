@@ -78,10 +78,10 @@ public final class Handles {
 
     /** Whether an object's handle is known to follow a frame that is lost or stranded. */
     boolean isStranded(Handle handle) {
-if (abandonments.has(handle.home)) {
-// Turning it away from there may strand it, and that must not happen in the middle of packing a value.
-steer(handle);
-}
+        if (abandonments.has(handle.home)) {
+            // Turning it away from there may strand it, and that must not happen in the middle of packing a value.
+            steer(handle);
+        }
         return !abandonments.isEmpty()
                 && Names.kind(handle.name) == Names.Kind.OBJECT
                 && Arrays.stream(handle.followed()).anyMatch(position -> links.isKnownStranded(handle.home, position));
@@ -164,9 +164,9 @@ steer(handle);
 
     /** Gives a handle's weight back to its home, and returns the position of that frame. */
     long drop(Handle handle) {
-if (abandonments.has(handle.home)) {
-steer(handle);
-}
+        if (abandonments.has(handle.home)) {
+            steer(handle);
+        }
         long weight = handle.weight + (handle.refill == Position.NONE ? 0 : REFILL_WEIGHT);
         handle.weight = 0;
         handle.refill = Position.NONE;

@@ -144,10 +144,10 @@ public final class Homes {
     }
 
     boolean knows(long vat) {
-return vats.peek(vat, 0) != null;
-}
+        return vats.peek(vat, 0) != null;
+    }
 
-boolean isSettled(long vat) {
+    boolean isSettled(long vat) {
         Whereabouts row = vats.peek(vat, 0);
         return row == null || row.isSettled;
     }

@@ -27,8 +27,8 @@ public sealed interface Repair {
     record Disown(long ticket) implements Repair {}
 
     /** Turns a reference to where its object has moved, since the way there led through an abandoned kernel.
- * With no holder, it only tells the kernel.
- */
+     * With no holder, it only tells the kernel.
+     */
     record Redirect(long holder, long object, int home) implements Repair {}
 
     /** Gives a connection the credit for calls that are lost. */

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.order;
 
-import java.util.Collections;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.frame.Answer;
@@ -20,6 +19,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.Errors;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -69,8 +69,8 @@ public final class Survey extends Tally {
     private final List<Grip> grips = new ArrayList<>();
     private final List<Grip> routes = new ArrayList<>();
 
-/** Copies and forwarders too. A repair cannot change those, but their kernel can be told where to send. */
-private final List<Grip> hints = new ArrayList<>();
+    /** Copies and forwarders too. A repair cannot change those, but their kernel can be told where to send. */
+    private final List<Grip> hints = new ArrayList<>();
 
     /** Each position that something follows, by its home. */
     private final Set<Key> followed = new HashSet<>();
@@ -135,7 +135,7 @@ private final List<Grip> hints = new ArrayList<>();
             });
         }
         boolean isLast = !mustWait && repairs.isEmpty();
-hints.forEach(this::redirect);
+        hints.forEach(this::redirect);
         uncreditedBytes.forEach((key, bytes) -> {
             if (bytes > 0) {
                 add(key.kernel(), new Repair.Credit(key.vat(), key.connection(), bytes));
@@ -219,9 +219,9 @@ hints.forEach(this::redirect);
     }
 
     private void follow(Handle handle) {
-if (abandoned.contains(handle.home)) {
-hints.add(new Grip(kernel, Names.NONE, handle, false));
-}
+        if (abandoned.contains(handle.home)) {
+            hints.add(new Grip(kernel, Names.NONE, handle, false));
+        }
         follow(handle.home, Fence.with(handle.followed(), handle.refill));
     }
 
@@ -311,19 +311,21 @@ hints.add(new Grip(kernel, Names.NONE, handle, false));
 
     /** A handle with an old home finds its object by way of that, of the object's maker and of its vat's birth kernel. */
     private void redirect(Grip grip) {
-long object = grip.handle.name;
-if (Names.kind(object) != Names.Kind.OBJECT || Names.isHost(object)) {
-return;
-}
-Integer home = homes.get(object);
-boolean isCutOff = abandoned.contains(grip.handle.home) || abandoned.contains(Names.maker(object)) || abandoned.contains(Names.maker(vatOf(object, object)));
-if (home != null && home != grip.handle.home && isCutOff) {
-add(grip.kernel, new Repair.Redirect(grip.holder, object, home));
-} else if (home == null && grip.holder != Names.NONE && !abandoned.contains(grip.handle.home)) {
-// It moved and was lost. Its calls now fail where they are made, like any others to an abandoned kernel.
-add(grip.kernel, new Repair.Redirect(grip.holder, object, Collections.min(abandoned)));
-}
-}
+        long object = grip.handle.name;
+        if (Names.kind(object) != Names.Kind.OBJECT || Names.isHost(object)) {
+            return;
+        }
+        Integer home = homes.get(object);
+        boolean isCutOff = abandoned.contains(grip.handle.home)
+                || abandoned.contains(Names.maker(object))
+                || abandoned.contains(Names.maker(vatOf(object, object)));
+        if (home != null && home != grip.handle.home && isCutOff) {
+            add(grip.kernel, new Repair.Redirect(grip.holder, object, home));
+        } else if (home == null && grip.holder != Names.NONE && !abandoned.contains(grip.handle.home)) {
+            // It moved and was lost. Its calls now fail where they are made, like any others to an abandoned kernel.
+            add(grip.kernel, new Repair.Redirect(grip.holder, object, Collections.min(abandoned)));
+        }
+    }
 
     /** Returns whether the reference stays broken. */
     private boolean review(Grip grip, boolean renews) {

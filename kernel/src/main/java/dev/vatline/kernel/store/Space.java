@@ -128,7 +128,9 @@ public enum Space {
     /** (vat, 0): a move to this kernel. */
     ARRIVING_VATS(57),
     /** (vat, name): an entry that stays until its vat's move has settled. */
-    KEPT_ENTRIES(58);
+    KEPT_ENTRIES(58),
+    /** (vat, id): a continuation whose time came before its vat had arrived. */
+    DUE_ON_ARRIVAL(59);
 
     private static final List<Space> BY_CODE = List.of(values());
 

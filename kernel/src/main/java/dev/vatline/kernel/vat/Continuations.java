@@ -37,6 +37,7 @@ final class Continuations {
     private final UnseenResults unseen;
     private final Connections connections;
     private final Table<Continuation> continuations;
+    private final Table<Boolean> dueOnArrival;
     private final Rosters<Entry.Waiter> waiters;
 
     Continuations(Store store, Vats vats, Alarms alarms, Protocol protocol) {
@@ -50,6 +51,7 @@ final class Continuations {
         this.unseen = protocol.unseen;
         this.connections = protocol.connections;
         continuations = store.table(Space.CONTINUATIONS, Continuation::write, Continuation::read);
+        dueOnArrival = store.table(Space.DUE_ON_ARRIVAL, (always, out) -> out.flag(always), Decoder::flag);
         waiters = new Rosters<>(
                 store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);
     }
@@ -122,6 +124,7 @@ final class Continuations {
             }
         } else if (copy == null && old != null) {
             stopWaiting(vat, id, old);
+            dueOnArrival.remove(vat, id);
         }
     }
 
@@ -129,10 +132,17 @@ final class Continuations {
         Objects.requireNonNull(continuations.edit(vat, id)).chain = chain;
     }
 
-    /** Rings again later for a vat that has yet to arrive. Its source's clock may be behind this one. */
-    void ringLater(Alarms.Alarm alarm, long millis) {
-        if (continuations.peek(alarm.vat(), alarm.id()) != null) {
-            alarms.set(store.timeMillis() + millis, alarm);
+    /** Keeps the notice of a vat that has yet to arrive. Its source's clock may be behind this one. */
+    void noticeOnArrival(long vat, long id) {
+        if (continuations.peek(vat, id) != null) {
+            dueOnArrival.put(vat, id, true);
+        }
+    }
+
+    void arrive(long vat) {
+        for (long id : dueOnArrival.minors(vat, 0, Integer.MAX_VALUE)) {
+            dueOnArrival.remove(vat, id);
+            vats.notice(vat, id);
         }
     }
 

@@ -84,7 +84,7 @@ public final class Scheduler {
         switch (alarm.kind()) {
             case NOTICE -> {
                 if (moves.isAwaited(alarm.vat())) {
-                    continuations.ringLater(alarm, LOADING_MILLIS);
+                    continuations.noticeOnArrival(alarm.vat(), alarm.id());
                 } else {
                     vats.notice(alarm.vat(), alarm.id());
                 }

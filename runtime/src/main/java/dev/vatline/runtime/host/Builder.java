@@ -80,10 +80,10 @@ record Builder(
     }
 
     Promise<Void> dispatch(Remote root, int kernel) {
-if (Names.isPromise(hosts.nameOf(root))) {
-// The shard's reference was broken, and has come as a failure.
-return Promise.failed(Promise.of(root).failure().orElseThrow());
-}
+        if (Names.isPromise(hosts.nameOf(root))) {
+            // The shard's reference was broken, and has come as a failure.
+            return Promise.failed(Promise.of(root).failure().orElseThrow());
+        }
         TurnScope scope = hosts.scope();
         var move = new Act.MoveVat(hosts.nameOf(root), kernel, scope.delivery().fresh(Names.Kind.PROMISE));
         scope.add(move, 0);

@@ -69,10 +69,11 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
             return Promise.failed(moved.failure().orElseThrow());
         }
         if (hosts.topology().isAbandoned(target)) {
-shard.vats().remove(name);
-return Promise.failed(new Refusals.NoSuchPlace("kernel " + target + " was abandoned after it was given " + name));
-}
-Shard.Listing vat = shard.listing(name, Reach.UNLIMITED).in(target);
+            shard.vats().remove(name);
+            return Promise.failed(
+                    new Refusals.NoSuchPlace("kernel " + target + " was abandoned after it was given " + name));
+        }
+        Shard.Listing vat = shard.listing(name, Reach.UNLIMITED).in(target);
         shard.vats().put(name, vat);
         hosts.scope().add(new Act.Locate(hosts.nameOf(vat.root())), 0);
         return Promise.of(shard.entry(name, vat));
