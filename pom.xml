@@ -31,6 +31,7 @@
     <module>gateway</module>
     <module>simulator</module>
     <module>examples</module>
+    <module>examples/payments</module>
     <module>cluster</module>
     <module>bench</module>
     <module>cli</module>
@@ -197,6 +198,32 @@
         <groupId>org.xerial</groupId>
         <artifactId>sqlite-jdbc</artifactId>
         <version>3.54.1.0</version>
+      </dependency>
+      <!-- Libraries that deployed programs are tested with. No node has them. -->
+      <dependency>
+        <groupId>com.google.guava</groupId>
+        <artifactId>guava</artifactId>
+        <version>33.8.0-jre</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.commons</groupId>
+        <artifactId>commons-lang3</artifactId>
+        <version>3.20.0</version>
+      </dependency>
+      <dependency>
+        <groupId>com.fasterxml.jackson.core</groupId>
+        <artifactId>jackson-databind</artifactId>
+        <version>2.22.4</version>
+      </dependency>
+      <dependency>
+        <groupId>org.joda</groupId>
+        <artifactId>joda-money</artifactId>
+        <version>2.0.3</version>
+      </dependency>
+      <dependency>
+        <groupId>org.iban4j</groupId>
+        <artifactId>iban4j</artifactId>
+        <version>3.2.11-RELEASE</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

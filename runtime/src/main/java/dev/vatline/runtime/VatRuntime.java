@@ -1,5 +1,7 @@
 package dev.vatline.runtime;
 
+import dev.vatline.runtime.logging.VatLog;
+import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
@@ -17,6 +19,7 @@ public final class VatRuntime {
     private final Topology topology;
     private final Code classPath;
     private final ProgramCache cache;
+    private final VatLog log = new VatLog();
     private final Runaways runaways = new Runaways();
 
     /** With no thread of its own. */
@@ -46,6 +49,11 @@ public final class VatRuntime {
     public Programs programs(int kernel, Settings settings) {
         Programs programs =
                 new KernelPrograms(topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
-        return programs.runningWith(GuardedDelivery.around(new OutOfMemoryRetry(runaways.around(programs)))::run);
+        Programs logged = TurnLog.around(runaways.around(programs), log);
+        return programs.runningWith(GuardedDelivery.around(new OutOfMemoryRetry(logged))::run);
+    }
+
+    public VatLog log() {
+        return log;
     }
 }

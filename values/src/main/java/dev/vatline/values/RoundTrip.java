@@ -80,6 +80,7 @@ public final class RoundTrip {
                     throw ValueException.wrongType("expected a reference, but got a value");
                 }
             }
+            case ConvertedShape converted -> converted.requireRoundTrip(as(converted.type(), value, shape));
             case Shape.ResolverOf _ -> as(Resolver.class, value, shape);
             case Shape.Primitive _, RecordShape _ -> throw new AssertionError(shape);
         }

@@ -20,7 +20,8 @@ public sealed interface Shape
                 MapShape,
                 EnumShape,
                 RecordShape,
-                SealedShape {
+                SealedShape,
+                ConvertedShape {
     /** Reads the current item, which is not a bare null. */
     @Nullable
     Object read(ValueReader in);

@@ -143,7 +143,7 @@ public final class Shapes {
     static ValueException notAValue(Class<?> type) {
         String advice = Remote.class.isAssignableFrom(type) || Durable.class.isAssignableFrom(type)
                 ? "refer to an object by its remote interface"
-                : "use a record, an enum, a collection, a remote interface or a simple type";
+                : "use a record, an enum, a collection, a remote interface or a simple type, or give it a Conversion";
         return ValueException.unsupported(type.getName() + " is not a value: " + advice);
     }
 
@@ -179,7 +179,7 @@ public final class Shapes {
         } else if (type.isInterface() && type.isSealed()) {
             return SealedShape.of(type, bind(type, arguments));
         }
-        throw notAValue(type);
+        return ConvertedShape.covering(type).filter(shape -> shape.type() == type).orElseThrow(() -> notAValue(type));
     }
 
     static Map<Type, Shape> bind(Class<?> type, List<Shape> arguments) {
@@ -208,6 +208,7 @@ public final class Shapes {
                                 record.migrations().stream().map(Migrator::earlier))
                         .toList();
             case SealedShape sealed -> sealed.cases().values();
+            case ConvertedShape converted -> List.of(converted.saved());
         };
         enclosing.add(shape);
         boolean found = test.test(shape) || parts.stream().anyMatch(part -> anyPart(part, test, seen, enclosing));

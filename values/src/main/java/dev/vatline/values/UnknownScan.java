@@ -35,6 +35,7 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
                     item(name, chosen);
                 }
             }
+            case ConvertedShape converted -> item(name, converted.saved());
             case RecordShape record -> components(name, record);
             default -> in.skip();
         }

@@ -161,7 +161,10 @@ public final class ValueWriter {
             case TemporalAccessor _, TemporalAmount _, ZoneId _, UUID _, Currency _ -> out.text(value.toString());
             default -> {
                 if (!value.getClass().isArray()) {
-                    throw Shapes.notAValue(value.getClass());
+                    value(ConvertedShape.covering(value.getClass())
+                            .orElseThrow(() -> Shapes.notAValue(value.getClass()))
+                            .save(value));
+                    return;
                 }
                 int length = Array.getLength(value);
                 startList(length);

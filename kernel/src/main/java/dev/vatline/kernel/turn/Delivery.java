@@ -1,5 +1,6 @@
 package dev.vatline.kernel.turn;
 
+import dev.vatline.wire.Trace;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
@@ -34,6 +35,11 @@ public interface Delivery {
 
     /** What the client that sent this message to a {@linkplain Names#host host} may do. Null for any other message. */
     byte @Nullable [] grant();
+
+    /** The trace that the turn is in, if any. */
+    default @Nullable Trace trace() {
+        return null;
+    }
 
     /** Since the epoch. It never goes back, even when leadership moves. */
     long timeMillis();

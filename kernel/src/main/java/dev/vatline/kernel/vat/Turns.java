@@ -220,6 +220,11 @@ final class Turns {
         }
 
         @Override
+        public @Nullable Trace trace() {
+            return actor.trace();
+        }
+
+        @Override
         public String vatName() {
             return vat.name;
         }

@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class AllowList {
     private static final Set<String> PACKAGES = words("", """
             dev/vatline/api java/math java/time java/time/chrono java/time/format java/time/temporal java/util/function java/util/regex
+            java/security/interfaces java/security/spec javax/crypto/spec javax/xml/namespace javax/xml/stream/events
             """);
 
     private static final Set<String> CLASSES = union(
             words("java/lang/", """
                     Appendable AutoCloseable Boolean Byte CharSequence Character Class Cloneable Comparable Double Enum
                     Float Integer Iterable Long Math Number Object Record Runnable Short StrictMath String StringBuffer
-                    StringBuilder System Throwable Void
+                    StringBuilder System System$Logger System$Logger$Level Throwable Void
                     """), words("java/util/", """
                     AbstractMap AbstractMap$SimpleEntry AbstractMap$SimpleImmutableEntry ArrayDeque ArrayList Arrays
                     Base64 Base64$Decoder Base64$Encoder BitSet Collection Collections Comparator Currency Deque
@@ -47,31 +48,53 @@ final class AllowList {
                     text/ParseException time/zone/ZoneOffsetTransition time/zone/ZoneRules lang/invoke/SerializedLambda nio/CharBuffer
                     nio/ByteBuffer nio/ByteOrder nio/charset/Charset nio/charset/StandardCharsets
                     security/GeneralSecurityException security/MessageDigest security/NoSuchAlgorithmException
+                    io/BufferedReader io/ByteArrayInputStream io/ByteArrayOutputStream io/InputStream io/InputStreamReader
+                    io/OutputStream io/OutputStreamWriter io/Reader io/StringReader io/StringWriter io/Writer
+                    security/AsymmetricKey security/InvalidAlgorithmParameterException security/InvalidKeyException security/Key
+                    security/KeyFactory security/KeyPair security/PrivateKey security/PublicKey security/SecureRandom
+                    security/Signature security/SignatureException security/cert/Certificate
+                    security/cert/CertificateException security/cert/CertificateFactory security/cert/X509Certificate
+                    """), words("javax/", """
+                    crypto/AEADBadTagException crypto/BadPaddingException crypto/Cipher crypto/IllegalBlockSizeException
+                    crypto/Mac crypto/NoSuchPaddingException crypto/SecretKey xml/XMLConstants xml/parsers/DocumentBuilder
+                    xml/parsers/DocumentBuilderFactory xml/parsers/ParserConfigurationException xml/parsers/SAXParser
+                    xml/parsers/SAXParserFactory xml/stream/Location xml/stream/XMLEventReader xml/stream/XMLInputFactory
+                    xml/stream/XMLStreamConstants xml/stream/XMLStreamException xml/stream/XMLStreamReader xml/xpath/XPath
+                    xml/xpath/XPathConstants xml/xpath/XPathExpression xml/xpath/XPathExpressionException xml/xpath/XPathFactory
+                    """), words("org/", """
+                    slf4j/Logger slf4j/LoggerFactory slf4j/MDC slf4j/Marker slf4j/MarkerFactory slf4j/event/Level
+                    slf4j/spi/LoggingEventBuilder w3c/dom/Attr w3c/dom/CDATASection w3c/dom/CharacterData w3c/dom/Comment
+                    w3c/dom/DOMException w3c/dom/Document w3c/dom/Element w3c/dom/NamedNodeMap w3c/dom/Node w3c/dom/NodeList
+                    w3c/dom/Text xml/sax/Attributes xml/sax/ContentHandler xml/sax/ErrorHandler xml/sax/InputSource
+                    xml/sax/Locator xml/sax/SAXException xml/sax/SAXParseException xml/sax/XMLReader
+                    xml/sax/helpers/DefaultHandler
                     """));
 
     /** Classes of which only these members are allowed. */
-    private static final Map<String, Set<String>> ONLY = Map.of(
-            "java/lang/System", words("", "arraycopy currentTimeMillis identityHashCode lineSeparator nanoTime"),
-            "java/lang/Class", words("", """
+    private static final Map<String, Set<String>> ONLY = Map.ofEntries(
+            Map.entry("java/lang/System", words("", "arraycopy currentTimeMillis getLogger identityHashCode lineSeparator nanoTime")),
+            Map.entry("org/slf4j/LoggerFactory", words("", "getLogger")),
+            Map.entry("org/slf4j/MDC", words("", "clear get put remove")),
+            Map.entry("java/lang/Class", words("", """
                     cast desiredAssertionStatus getEnumConstants getName getSimpleName getTypeName isAssignableFrom isEnum
                     isInstance isRecord
-                    """),
-            "java/nio/CharBuffer", words("", "toString"),
+                    """)),
+            Map.entry("java/nio/CharBuffer", words("", "toString")),
             // A compiler writes a method that reads one for each class with a serializable lambda. Nothing calls it.
-            "java/lang/invoke/SerializedLambda", words("", """
+            Map.entry("java/lang/invoke/SerializedLambda", words("", """
                     getCapturedArg getFunctionalInterfaceClass getFunctionalInterfaceMethodName
                     getFunctionalInterfaceMethodSignature getImplClass getImplMethodKind getImplMethodName
                     getImplMethodSignature
-                    """),
-            "java/util/Spliterator", words("", "forEachRemaining tryAdvance"),
-            "java/util/Spliterators", words("", "spliteratorUnknownSize"),
-            "java/util/stream/StreamSupport", words("", "stream"),
-            "java/util/concurrent/TimeUnit", words("", """
+                    """)),
+            Map.entry("java/util/Spliterator", words("", "forEachRemaining tryAdvance")),
+            Map.entry("java/util/Spliterators", words("", "spliteratorUnknownSize")),
+            Map.entry("java/util/stream/StreamSupport", words("", "stream")),
+            Map.entry("java/util/concurrent/TimeUnit", words("", """
                     DAYS HOURS MICROSECONDS MILLISECONDS MINUTES NANOSECONDS SECONDS convert ordinal toChronoUnit toDays
                     toHours toMicros toMillis toMinutes toNanos toSeconds values
-                    """),
-            "java/util/random/RandomGenerator",
-                    words("", "doubles ints longs nextBoolean nextBytes nextDouble nextGaussian nextInt nextLong"));
+                    """)),
+            Map.entry("java/util/random/RandomGenerator",
+                    words("", "doubles ints longs nextBoolean nextBytes nextDouble nextGaussian nextInt nextLong")));
 
     /** Members that are refused in every class that has them, with the reason. */
     private static final Map<String, String> MEMBERS = reasons(Map.of(
@@ -95,7 +118,7 @@ final class AllowList {
 
     private static final Set<String> SUPERCLASSES = words("", """
             java/lang/Object java/lang/Record java/lang/Enum java/lang/Throwable dev/vatline/api/Durable
-            dev/vatline/api/Refusal
+            dev/vatline/api/Refusal org/xml/sax/helpers/DefaultHandler
             """);
 
     /** The JDK takes a collection's or a text's word for its size, and hides a clock or a field inside other values. */
@@ -111,14 +134,33 @@ final class AllowList {
 
     private static final Pattern THROWABLE = Pattern.compile("java/(lang|util|time)/\\w*(Exception|Error)");
 
+    /** These would have an XML reader open a file or a socket, or forget that it must not. */
+    private static final Pattern BY_ADDRESS = Pattern.compile("""
+              (javax/xml|org/xml/sax)/.*\\.(parse|createXML\\w+Reader)\\(Ljava/lang/String;.*
+            | org/xml/sax/InputSource\\.(<init>\\(Ljava/lang/String;|setSystemId).*
+            | javax/xml/parsers/SAXParser\\.reset.*
+            | javax/xml/xpath/.*Lorg/xml/sax/InputSource;.*
+            """, Pattern.COMMENTS);
+
+    private static final Pattern RESERVED = Pattern.compile(
+            "(java|javax/(crypto|xml/(namespace|parsers|stream|xpath))|org/(slf4j|w3c/dom|xml/sax)|dev/vatline/(api|values|runtime))/");
+
     private AllowList() {}
 
-    /** Whether a class with this name belongs to the JDK or to Vatline, whatever a jar says. */
+    /** Whether a class with this name is one that the node supplies, whatever a jar says. */
     static boolean isReserved(String name) {
-        return name.startsWith("java/")
-                || name.startsWith("dev/vatline/api/")
-                || name.startsWith("dev/vatline/values/")
-                || name.startsWith("dev/vatline/runtime/");
+        return RESERVED.matcher(name).lookingAt();
+    }
+
+    /** Takes the class, a dot, the method and its descriptor. */
+    static boolean readsByAddress(String method) {
+        return BY_ADDRESS.matcher(method).matches();
+    }
+
+    /** A use of a member, as its source has it. */
+    static String show(String owner, String member) {
+        String type = owner.replace('/', '.');
+        return member.equals("<init>") ? "new " + type : type + "." + member;
     }
 
     static boolean allowsClass(String name) {
@@ -146,6 +188,8 @@ final class AllowList {
 
     static boolean allowsImplementing(String name) {
         return INTERFACES.contains(name)
+ || name.equals("org/xml/sax/ErrorHandler")
+ || name.equals("javax/xml/namespace/NamespaceContext")
                 || packageOf(name).equals("java/util/function")
                 || packageOf(name).equals("dev/vatline/api");
     }
@@ -190,7 +234,7 @@ final class AllowList {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    private static String packageOf(String name) {
+    static String packageOf(String name) {
         return name.substring(0, Math.max(0, name.lastIndexOf('/')));
     }
 

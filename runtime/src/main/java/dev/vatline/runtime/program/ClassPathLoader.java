@@ -79,7 +79,7 @@ final class ClassPathLoader extends ClassLoader {
 
     private byte[] meter(byte[] original) {
         try {
-            return Metering.rewrite(ClassFile.of().parse(original), hierarchy, Budget.CLASS_PATH);
+            return Metering.rewrite(ClassFile.of().parse(original), hierarchy, true, null);
         } catch (IllegalArgumentException cannotBeRewritten) {
             // A method would grow too long, or mentions a library that is absent. The watchdog can still stop it.
             return original;

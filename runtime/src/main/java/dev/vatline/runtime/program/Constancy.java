@@ -1,5 +1,10 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.logging.Loggers;
+import org.slf4j.Marker;
+import javax.xml.namespace.QName;
+import java.security.Key;
+import java.lang.reflect.Method;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,6 +107,11 @@ final class Constancy {
         if (!value.getClass().isArray() && loader.owns(value.getClass())) {
             ownObjects.accept(value);
             return 0;
+        } else if (!value.getClass().isArray() && loader.isOfLibrary(value.getClass())) {
+            if (canBeCleared(value)) {
+                throw new Changeable(value);
+            }
+            return 0;
         } else if (isOpen(value)) {
             return 1 + levelsOfContents(value, nesting);
         } else if (isFixed(value)) {
@@ -158,6 +168,24 @@ final class Constancy {
         }
     }
 
+    /**
+     * A library's object cannot be judged by its fields, which hold caches. But a container that can change has a method
+     * that empties it, and trying that does no harm to a program that is then refused.
+     */
+    private static boolean canBeCleared(Object value) {
+        Meter.current().start(Budget.DEPLOYED);
+        try {
+            Method clear = value.getClass().getMethod("clear");
+            clear.setAccessible(clear.getDeclaringClass().getClassLoader() != null);
+            clear.invoke(value);
+            return true;
+        } catch (ReflectiveOperationException _) {
+            return false;
+        } finally {
+            Meter.current().end();
+        }
+    }
+
     private boolean isOpen(Object value) {
         return value.getClass().isArray()
                 || value instanceof EnumSet
@@ -180,6 +208,10 @@ final class Constancy {
         return !loader.owns(type)
                 && (IMMUTABLE.contains(type.getName())
                         || value instanceof Enum
+ || value instanceof Key
+ || value instanceof QName
+ || value instanceof Marker
+ || Loggers.isLogger(value)
                         || value instanceof java.nio.charset.Charset
                         || (type.getPackageName().equals("java.time")
                                 && !(value instanceof Throwable)

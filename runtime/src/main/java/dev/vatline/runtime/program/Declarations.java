@@ -17,7 +17,7 @@ public final class Declarations {
 
     /** Reads the jar again, so it is for a refusal only. */
     public Declarations(byte[] jar, Collection<ObjectType> types) {
-        places = new Places(Jar.programClasses(jar));
+        places = new Places(new Jar(jar).programClasses());
         schema = Schema.of(types);
         types.forEach(this::addClass);
     }

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.wire.Trace;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
@@ -80,6 +81,11 @@ public final class GuardedDelivery implements Delivery {
     @Override
     public long fresh(Names.Kind kind) {
         return kernel.fresh(kind);
+    }
+
+    @Override
+    public @Nullable Trace trace() {
+        return kernel.trace();
     }
 
     @Override

@@ -33,12 +33,14 @@ final class Inspector {
             AllowList.words("java/lang/", "Enum$EnumDesc.of constant/ClassDesc.of");
 
     private final Map<String, ClassModel> classes;
+    private final Rewriter jar;
     private final Set<String> problems = new LinkedHashSet<>();
 
     private final Places places;
     private Supplier<String> place = () -> "";
 
-    Inspector(Map<String, ClassModel> classes, Places places) {
+    Inspector(Map<String, ClassModel> classes, Rewriter jar, Places places) {
+        this.jar = jar;
         this.classes = classes;
         this.places = places;
     }
@@ -52,10 +54,10 @@ final class Inspector {
     private void inspectClass(String name, ClassModel type) {
         place = () -> places.ofClass(name);
         if (type.majorVersion() < OLDEST_CLASS_VERSION) {
-            refuse("it was compiled for Java 8 or earlier: compile it for a later release");
+            refuse("it was compiled for Java 8 or earlier: compile it for a later release, or pack it as a library");
         }
         String parent = type.superclass().map(ClassEntry::asInternalName).orElse("");
-        if (!classes.containsKey(parent) && !AllowList.allowsSuperclass(parent)) {
+        if (!isInJar(parent) && !AllowList.allowsSuperclass(parent)) {
             refuse("extending " + dotted(parent) + " is not allowed");
         }
         type.interfaces().forEach(implemented -> checkImplementing(implemented.asInternalName()));
@@ -81,7 +83,7 @@ final class Inspector {
         if (method.flags().has(AccessFlag.SYNCHRONIZED)) {
             refuseLock();
         }
-        if (name.equals("finalize") && method.methodType().equalsString("()V")) {
+        if (Confinement.isFinalizer(method)) {
             refuse("a finalizer is not allowed: it would run outside any turn");
         }
         // A call to an abstract method could land on an inherited one of the JDK's.
@@ -154,42 +156,39 @@ final class Inspector {
         ClassDesc type = member.owner().asSymbol();
         String owner = type.isArray() ? "java/lang/Object" : member.owner().asInternalName();
         String objection;
-        if (classes.containsKey(owner)) {
-            // Whatever it inherits from outside is of an allowed class, so only the member's name can be at fault.
-            objection = declares(owner, member) ? null : AllowList.objection(name);
+        if (isInJar(owner)) {
+            // What it inherits from outside is of an allowed class or is refused when it runs, so only the name counts.
+            objection = jar.ownerOutside(member) == null ? null : AllowList.objection(name);
         } else {
             objection = AllowList.objection(owner, name);
             if (objection == null && !(member instanceof FieldRefEntry)) {
                 objection = AllowList.objection(
-                        MethodTypeDesc.ofDescriptor(member.type().stringValue()), classes::containsKey);
+                        MethodTypeDesc.ofDescriptor(member.type().stringValue()), this::isInJar);
             }
         }
         if (AllowList.isUnmeteredOverload(fullName(member) + member.type().stringValue())) {
             objection = "this form of it cannot be metered, so use another";
         }
+        if (AllowList.readsByAddress(fullName(member) + member.type().stringValue())) {
+            objection = "it could open a file or a socket, so give it a stream or a reader";
+        }
         if (objection != null) {
-            String used = name.equals("<init>") ? "new " + dotted(owner) : dotted(owner) + "." + name;
-            refuse(used + " is not allowed: " + objection);
+            refuse(AllowList.show(owner, name) + " is not allowed: " + objection);
         }
     }
 
-    private boolean declares(String owner, MemberRefEntry member) {
-        return member instanceof FieldRefEntry
-                || Objects.requireNonNull(classes.get(owner)).methods().stream()
-                        .anyMatch(method ->
-                                method.methodName().equalsString(member.name().stringValue())
-                                        && method.methodType()
-                                                .equalsString(member.type().stringValue()));
+    private boolean isInJar(String name) {
+        return classes.containsKey(name) || jar.libraries().has(name);
     }
 
     private void checkImplementing(String name) {
-        if (!classes.containsKey(name) && !AllowList.allowsImplementing(name)) {
+        if (!isInJar(name) && !AllowList.allowsImplementing(name)) {
             refuse("implementing " + dotted(name) + " is not allowed");
         }
     }
 
     private void checkType(ClassDesc type) {
-        if (!AllowList.allowsType(type, classes::containsKey)) {
+        if (!AllowList.allowsType(type, this::isInJar)) {
             refuse(type.packageName() + "." + type.displayName() + " is not on the list of what programs may use");
         }
     }

@@ -1,5 +1,8 @@
 package dev.vatline.runtime.program;
 
+import java.util.Objects;
+import java.nio.charset.StandardCharsets;
+import dev.vatline.api.Conversion;
 import dev.vatline.api.Durable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,7 +24,10 @@ import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
-/** Reads a program out of a jar: its durable classes, and the classes that they mention. The rest is never loaded. */
+/**
+ * Reads a program out of a jar: its durable classes and conversions, the classes that they mention, its libraries and its
+ * resources. Its other classes are never loaded.
+ */
 public final class Jar {
     /** Two versions must fit in one message. */
     public static final int MAX_BYTES = 7 << 20;
@@ -31,7 +37,19 @@ public final class Jar {
     private static final String DURABLE = Durable.class.getName().replace('.', '/');
     private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<:(]+)[;<]");
 
-    private Jar() {}
+    private static final Pattern LIBRARY = Pattern.compile("META-INF/lib/[^/]+\\.jar");
+    private static final String CONVERSIONS = "META-INF/services/" + Conversion.class.getName();
+
+    private final Map<String, ClassModel> all = new TreeMap<>();
+    private final Libraries libraries = new Libraries();
+    private int room = MAX_UNPACKED_BYTES;
+
+    Jar(byte[] jar) {
+        if (jar.length > MAX_BYTES) {
+            throw new ProgramRefused("the jar is larger than " + (MAX_BYTES >> 20) + " MiB");
+        }
+        unpack(jar, false);
+    }
 
     public static String digest(byte[] jar) {
         try {
@@ -41,14 +59,22 @@ public final class Jar {
         }
     }
 
+    Libraries libraries() {
+        return libraries;
+    }
+
     /** The program's classes, by their internal names. */
-    static NavigableMap<String, ClassModel> programClasses(byte[] jar) {
-        Map<String, ClassModel> all = unpack(jar);
+    NavigableMap<String, ClassModel> programClasses() {
         NavigableMap<String, ClassModel> reached = new TreeMap<>();
         Deque<String> pending = new ArrayDeque<>();
-        all.keySet().stream().filter(name -> isDurable(name, all)).forEach(pending::add);
+        all.keySet().stream().filter(this::isDurable).forEach(pending::add);
         if (pending.isEmpty()) {
             throw new ProgramRefused("the file is not a jar, or has no class that extends Durable");
+        }
+        for (byte[] list : libraries.resources(CONVERSIONS)) {
+            new String(list, StandardCharsets.UTF_8)
+                    .lines()
+                    .forEach(line -> pending.add(line.replaceFirst("#.*", "").strip().replace('.', '/')));
         }
         while (!pending.isEmpty()) {
             String name = pending.remove();
@@ -72,20 +98,16 @@ public final class Jar {
         }
     }
 
-    private static boolean isDurable(String name, Map<String, ClassModel> all) {
+    private boolean isDurable(String name) {
         String level = name;
-        for (int depth = 0; depth < MAX_HIERARCHY_DEPTH && all.containsKey(level); depth++) {
-            level = all.get(level).superclass().map(ClassEntry::asInternalName).orElse("");
+        for (int depth = 0; depth < MAX_HIERARCHY_DEPTH && (all.containsKey(level) || libraries.has(level)); depth++) {
+            ClassModel model = all.containsKey(level) ? all.get(level) : libraries.model(level);
+            level = Objects.requireNonNull(model).superclass().map(ClassEntry::asInternalName).orElse("");
         }
         return level.equals(DURABLE);
     }
 
-    private static Map<String, ClassModel> unpack(byte[] jar) {
-        if (jar.length > MAX_BYTES) {
-            throw new ProgramRefused("the jar is larger than " + (MAX_BYTES >> 20) + " MiB");
-        }
-        Map<String, ClassModel> classes = new TreeMap<>();
-        int room = MAX_UNPACKED_BYTES;
+    private void unpack(byte[] jar, boolean isLibrary) {
         try (ZipInputStream in = new ZipInputStream(new ByteArrayInputStream(jar))) {
             for (ZipEntry entry = in.getNextEntry(); entry != null; entry = in.getNextEntry()) {
                 byte[] bytes = in.readNBytes(room + 1);
@@ -93,18 +115,29 @@ public final class Jar {
                 if (room < 0) {
                     throw new ProgramRefused("the jar unpacks to more than " + (MAX_UNPACKED_BYTES >> 20) + " MiB");
                 }
-                String file = entry.getName();
-                if (file.endsWith(".class") && !file.startsWith("META-INF/") && !AllowList.isReserved(file)) {
-                    ClassModel model = parse(file, bytes);
-                    if (file.equals(model.thisClass().asInternalName() + ".class")) {
-                        classes.put(model.thisClass().asInternalName(), model);
-                    }
-                }
+                add(entry.getName(), bytes, isLibrary);
             }
         } catch (IOException error) {
             throw new ProgramRefused("the jar is damaged: " + error.getMessage());
         }
-        return classes;
+    }
+
+    private void add(String file, byte[] bytes, boolean isOfLibrary) {
+        if (!isOfLibrary && LIBRARY.matcher(file).matches()) {
+            unpack(bytes, true);
+        } else if (!file.endsWith(".class")) {
+            libraries.addResource(file, bytes);
+        } else if (!file.startsWith("META-INF/") && !AllowList.isReserved(file)) {
+            String name = file.substring(0, file.length() - ".class".length());
+            if (isOfLibrary) {
+                libraries.addClass(name, bytes);
+                return;
+            }
+            ClassModel model = parse(file, bytes);
+            if (name.equals(model.thisClass().asInternalName())) {
+                all.put(name, model);
+            }
+        }
     }
 
     private static ClassModel parse(String file, byte[] bytes) {

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.vat.Code;
 import dev.vatline.api.Durable;
 import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.runtime.vat.ObjectType;
@@ -27,16 +28,34 @@ public final class LoadedProgram extends MeteredCode {
     /** What initializers make can stay for good, so all of them share one turn's allowance. */
     private long initializersBytes;
 
-    private LoadedProgram(Map<String, ClassModel> models) {
+    private record Classes(ProgramLoader loader, Code code) {
+        Classes(ProgramLoader loader) {
+            this(loader, Code.of(loader));
+        }
+    }
+
+    private volatile Classes running;
+
+    private LoadedProgram(Jar jar) {
         super(Budget.DEPLOYED);
+        Map<String, ClassModel> models = jar.programClasses();
         Places places = new Places(models);
-        new Inspector(models, places).inspect();
-        ProgramLoader loader = new ProgramLoader(models, places);
+        Rewriter rewriter = new Rewriter(models, jar.libraries());
+        new Inspector(models, rewriter, places).inspect();
+        models.forEach((name, model) -> rewriter.addOwn(name, model, places));
+        ProgramLoader loader = new ProgramLoader(rewriter);
+        running = new Classes(loader);
         List<Class<?>> classes = new ArrayList<>();
         Origins origins =
                 Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, loader, places))));
         new Statics(loader, places, origins).check(classes);
-        addDurableTypes(classes, places);
+        // Conversions are the program's code, and are made here.
+        startBudget();
+        try {
+            addDurableTypes(classes, places);
+        } finally {
+            endBudget();
+        }
     }
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
@@ -44,7 +63,7 @@ public final class LoadedProgram extends MeteredCode {
         // Initializers are the program's code. They must not act in the turn of the host that is checking them.
         CurrentTurn outer = CurrentTurn.set(null);
         try {
-            return new LoadedProgram(Jar.programClasses(jar));
+            return new LoadedProgram(new Jar(jar));
         } catch (IllegalArgumentException | IndexOutOfBoundsException | LinkageError error) {
             throw new ProgramRefused("the jar has a class that cannot be loaded: " + error);
         } finally {
@@ -58,6 +77,26 @@ public final class LoadedProgram extends MeteredCode {
 
     @Override
     public Class<?> durableClass(String savedName) {
+        Class<?> type = firstDurableClass(savedName);
+        Classes classes = running;
+        return classes.loader.owns(type) ? type : classes.code.durableClass(type.getName());
+    }
+
+    /** A turn that was aborted inside a library or an initializer can leave a cache half changed, or a class broken. */
+    @Override
+    public void endBudget() {
+        super.endBudget();
+        if (Meter.current().wasAbortedIn(LoadedProgram::canChangeStatics)) {
+            running = new Classes(running.loader.afresh());
+        }
+    }
+
+    private static boolean canChangeStatics(StackTraceElement frame) {
+        return LibraryLoader.owns(frame)
+                || (ProgramLoader.owns(frame) && frame.getMethodName().equals("<clinit>"));
+    }
+
+    private Class<?> firstDurableClass(String savedName) {
         ObjectType type = durableTypes.get(savedName);
         if (type != null) {
             return type.type();

@@ -1,5 +1,8 @@
 package dev.vatline.runtime.program;
 
+import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.Arrays;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -35,6 +38,9 @@ public final class Meter {
     private static final int SMALL_CALL_BYTES = 4096;
 
     private static final int SHALLOW_STEPS = 128;
+
+    /** The JVM verifies and initializes a class after it has been loaded, and at first interprets it. */
+    private static final long FIRST_USE_NANOS = 2_000_000;
 
     private static final ThreadLocal<Meter> CURRENT = ThreadLocal.withInitial(Meter::new);
 
@@ -75,6 +81,9 @@ public final class Meter {
     private int untilCheck;
     private int depth;
     private final Headroom.Probes probes = new Headroom.Probes();
+    private volatile boolean isLoading;
+    private volatile long excusedNanos;
+
     private boolean isHurried;
     private @Nullable TurnAborted aborted;
 
@@ -92,6 +101,9 @@ public final class Meter {
         stepsAtCheck = STEPS_BETWEEN_CHECKS;
         untilCheck = STEPS_BETWEEN_CHECKS;
         depth = 0;
+        if (excusedNanos != 0) {
+ excusedNanos = 0;
+ }
         aborted = null;
         budget = isHurried ? allowed.withTime(HURRIED_PROCESSOR_TIME) : allowed;
         allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes();
@@ -119,6 +131,32 @@ public final class Meter {
         return aborted != null;
     }
 
+    boolean wasAbortedIn(Predicate<StackTraceElement> code) {
+        return aborted != null && Arrays.stream(aborted.getStackTrace()).anyMatch(code);
+    }
+
+    /** Loads a library's class. Whichever turn first needs it is not to blame for the time and the memory. */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    Class<?> excuseLoading(Supplier<Class<?>> load) {
+        if (isLoading) {
+            return load.get();
+        }
+        isLoading = true;
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        try {
+            return load.get();
+        } finally {
+            allocatedBeforeBytes += THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+            excusedNanos += THREADS.getCurrentThreadCpuTime() - startNanos + FIRST_USE_NANOS;
+            isLoading = false;
+        }
+    }
+
+    boolean isLoading() {
+        return isLoading;
+    }
+
     long turn() {
         return turn;
     }
@@ -133,6 +171,8 @@ public final class Meter {
         Verdict known = verdict;
         if (known != null && known.turn == judged) {
             return known.reason;
+        } else if (isLoading) {
+            return null;
         }
         String reason = null;
         long bytes = threadAllocatedBytes - allocatedBeforeBytes;
@@ -141,7 +181,7 @@ public final class Meter {
         } else if (bytes > 2 * MAX_ALLOCATED_BYTES && HeapGuard.looksFull(0)) {
             // It is inside one call, or it would have looked at the heap itself by now.
             reason = FULL_HEAP;
-        } else if (usedNanos > budget.time().toNanos()) {
+        } else if (usedNanos - excusedNanos > budget.time().toNanos()) {
             reason = "it ran for more than " + budget.time().toMillis()
                     + (budget.isTrusted() ? " ms" : " ms of processor time");
         }
@@ -282,10 +322,6 @@ public final class Meter {
         if (aborted != null) {
             throw aborted;
         }
-    }
-
-    boolean isTrusted() {
-        return budget.isTrusted();
     }
 
     TurnAborted abort(String reason) {

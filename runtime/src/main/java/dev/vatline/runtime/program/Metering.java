@@ -9,6 +9,7 @@ import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import org.jspecify.annotations.Nullable;
 import dev.vatline.runtime.bytecode.Initializers;
 import java.lang.classfile.*;
 import java.lang.classfile.attribute.CodeAttribute;
@@ -38,28 +39,30 @@ final class Metering implements CodeTransform {
     private static final AtomicInteger METHODS = new AtomicInteger();
 
     private final CodeAttribute code;
-    private final boolean isTrusted;
+    private final boolean canLock;
     private final boolean isToString;
     private final Set<Label> passed = new HashSet<>();
     private final Set<Label> handlers = new HashSet<>();
     private int meterSlot;
     private int depthSlot;
 
-    private Metering(CodeAttribute code, MethodModel method, boolean isTrusted) {
+    private Metering(CodeAttribute code, MethodModel method, boolean canLock) {
         this.code = code;
-        this.isTrusted = isTrusted;
+        this.canLock = canLock;
         this.isToString = method.methodName().equalsString("toString")
                 && method.methodTypeSymbol().returnType().equals(CD_String);
     }
 
-    static byte[] rewrite(ClassModel model, ClassHierarchyResolver hierarchy, Budget budget) {
+    /** @param confinement null for class-path code */
+    static byte[] rewrite(ClassModel model, ClassHierarchyResolver hierarchy, boolean canLock, @Nullable Confinement confinement) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
         ClassModel expanded = MethodReferences.expand(Initializers.addTo(model, files), files);
-        return files.transformClass(expanded, (builder, element) -> {
+        ClassModel confined = confinement == null ? expanded : confinement.confine(expanded, files);
+        return files.transformClass(confined, (builder, element) -> {
             if (element instanceof MethodModel method
                     && method.code().orElse(null) instanceof CodeAttribute code
                     && !isTrivial(method, code)) {
-                Metering metering = new Metering(code, method, budget.isTrusted());
+                Metering metering = new Metering(code, method, canLock);
                 builder.transformMethod(method, MethodTransform.transformingCode(metering));
             } else {
                 builder.with(element);
@@ -124,8 +127,8 @@ final class Metering implements CodeTransform {
     @Override
     public void accept(CodeBuilder out, CodeElement element) {
         switch (element) {
-            // Trusted code can hold locks, which its finally blocks must release.
-            case ExceptionCatch handler when isTrusted && handler.catchType().isEmpty() -> out.with(handler);
+            // Libraries and class-path code can hold locks, which their finally blocks must release.
+            case ExceptionCatch handler when canLock && handler.catchType().isEmpty() -> out.with(handler);
             case ExceptionCatch handler -> guard(handler, out);
             case LabelTarget target -> {
                 passed.add(target.label());

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import java.util.regex.Pattern;
 import java.lang.classfile.*;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
@@ -35,6 +36,8 @@ final class MethodReferences implements ClassTransform {
     /** Among the factory's arguments. */
     private static final int TARGET_INDEX = 1;
 
+    private static final Pattern OUTSIDE = Pattern.compile("(javax?|jdk|sun|com\\.sun|org\\.(slf4j|w3c|xml))\\b");
+
     private record Bridge(String name, MethodTypeDesc type, DirectMethodHandleDesc target, int line) {}
 
     private final ClassModel model;
@@ -54,7 +57,7 @@ final class MethodReferences implements ClassTransform {
     static @Nullable DirectMethodHandleDesc targetInJdk(InvokeDynamicInstruction site) {
         return site.bootstrapMethod().owner().equals(FACTORY)
                         && site.bootstrapArgs().get(TARGET_INDEX) instanceof DirectMethodHandleDesc target
-                        && target.owner().packageName().startsWith("java.")
+                        && OUTSIDE.matcher(target.owner().packageName()).lookingAt()
                 ? target
                 : null;
     }

@@ -1,71 +1,69 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.api.Durable;
-import java.lang.classfile.ClassHierarchyResolver;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.constantpool.ClassEntry;
-import java.lang.constant.ClassDesc;
-import java.lang.reflect.AccessFlag;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Sees the program's own classes, metered, and the JDK's, the API and the meter. It cannot see the rest of the node. */
+/**
+ * Defines a program's own classes, and leaves the rest to its {@link LibraryLoader}. Together they see the JDK, the API,
+ * SLF4J and the meter. They cannot see the rest of the node.
+ */
 final class ProgramLoader extends ClassLoader {
     private static final String NAME = "vat-program";
     private static final Set<String> METERING_CLASSES = Stream.of(
-                    Meter.class, Forecast.class, OrderedCollections.class, Origins.class, Streams.class, Texts.class)
+                    Meter.class,
+                    Forecast.class,
+                    OrderedCollections.class,
+                    Origins.class,
+                    Streams.class,
+                    Texts.class,
+                    Guards.class,
+                    Substitutes.class)
             .map(Class::getName)
             .collect(Collectors.toUnmodifiableSet());
 
-    private final Map<String, byte[]> metered = new HashMap<>();
+    private final Rewriter classes;
+    private final LibraryLoader libraries;
 
-    ProgramLoader(Map<String, ClassModel> models, Places places) {
-        super(NAME, ClassLoader.getPlatformClassLoader());
-        Set<ClassDesc> interfaces = new HashSet<>();
-        Map<ClassDesc, ClassDesc> parents = new HashMap<>();
-        for (ClassModel model : models.values()) {
-            if (model.flags().has(AccessFlag.INTERFACE)) {
-                interfaces.add(model.thisClass().asSymbol());
-            } else {
-                parents.put(
-                        model.thisClass().asSymbol(),
-                        model.superclass().map(ClassEntry::asSymbol).orElseThrow());
-            }
-        }
-        ClassHierarchyResolver hierarchy = ClassHierarchyResolver.of(interfaces, parents)
-                .orElse(ClassHierarchyResolver.ofClassLoading(Durable.class.getClassLoader()));
-        models.forEach((name, model) -> {
-            try {
-                metered.put(name.replace('/', '.'), Metering.rewrite(model, hierarchy, Budget.DEPLOYED));
-            } catch (IllegalArgumentException error) {
-                String problem =
-                        String.valueOf(error.getMessage()).lines().findFirst().orElse("");
-                throw new ProgramRefused(places.ofClass(name) + ": the class cannot be metered: " + problem);
-            }
-        });
+    ProgramLoader(Rewriter classes) {
+        this(classes, new LibraryLoader(classes));
+    }
+
+    private ProgramLoader(Rewriter classes, LibraryLoader libraries) {
+        super(NAME, libraries);
+        this.classes = classes;
+        this.libraries = libraries;
+        libraries.serve(this);
     }
 
     static boolean owns(StackTraceElement frame) {
         return NAME.equals(frame.getClassLoaderName());
     }
 
+    /** Whether a class is the node's own, and programs see it all the same. */
+    static boolean isShared(String name) {
+        return name.startsWith("dev.vatline.api.") || name.startsWith("org.slf4j.") || METERING_CLASSES.contains(name);
+    }
+
     boolean owns(Class<?> type) {
         return equals(type.getClassLoader());
+    }
+
+    boolean isOfLibrary(Class<?> type) {
+        return libraries.equals(type.getClassLoader());
+    }
+
+    /** A loader of the same classes, none of which has been initialized. */
+    ProgramLoader afresh() {
+        return new ProgramLoader(classes);
     }
 
     @Override
     protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
         Headroom.require();
-        if (name.startsWith("dev.vatline.api.") || METERING_CLASSES.contains(name)) {
-            return Class.forName(name, false, Meter.class.getClassLoader());
-        }
-        byte[] bytes = metered.get(name);
+        byte[] bytes = classes.ownClass(name.replace('.', '/'));
         if (bytes == null) {
-            return super.loadClass(name, resolve);
+            return libraries.loadClass(name);
         }
         synchronized (this) {
             Class<?> loaded = findLoadedClass(name);

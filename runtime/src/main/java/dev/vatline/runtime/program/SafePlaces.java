@@ -13,6 +13,7 @@ final class SafePlaces {
             java.lang java.lang.runtime java.math java.nio java.nio.charset java.text java.time java.time.chrono
             java.time.format java.time.temporal java.util java.util.concurrent.atomic java.util.function
             java.util.random java.util.regex java.util.stream jdk.internal.icu.impl jdk.internal.icu.text sun.text
+            javax.xml.parsers javax.xml.xpath
             """);
 
     private static final Set<String> PLAIN_CLASSES = AllowList.words("jdk.internal.util.", """
@@ -59,7 +60,7 @@ final class SafePlaces {
     }
 
     static boolean isProgram(StackTraceElement frame) {
-        return ProgramLoader.owns(frame) || ClassPathLoader.owns(frame);
+        return ProgramLoader.owns(frame) || LibraryLoader.owns(frame) || ClassPathLoader.owns(frame);
     }
 
     /** A class whose initializer fails is broken for good. A program's own are then discarded. */
@@ -76,6 +77,8 @@ final class SafePlaces {
         int nested = type.indexOf('$');
         String outer = nested < 0 ? type : type.substring(0, nested);
         return PLAIN_CLASSES.contains(outer)
+ || outer.startsWith("com.sun.org.apache.")
+ || outer.startsWith("com.sun.xml.internal.stream.")
                 || (PLAIN_PACKAGES.contains(packageOf(type)) && !SHARING_CLASSES.contains(outer));
     }
 

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.values.ConvertedShape;
 import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
@@ -109,7 +110,8 @@ final class SchemaBuilder {
     }
 
     private void addShape(String path, Role role, String parent, Shape declared) {
-        Shape shape = declared instanceof Shape.OptionalOf(Shape content) ? content : declared;
+        Shape present = declared instanceof Shape.OptionalOf(Shape content) ? content : declared;
+        Shape shape = present instanceof ConvertedShape converted ? converted.saved() : present;
         // A record is described by its first form, which is what an earlier version had in its place.
         Shape first = role != Role.KEY
                         && shape instanceof RecordShape record
@@ -130,6 +132,7 @@ final class SchemaBuilder {
     private void addInside(String path, Role role, Shape shape) {
         switch (shape) {
             case Scalar _, Shape.Primitive _, Shape.RemoteOf _, Shape.ResolverOf _, Shape.OptionalOf _ -> {}
+            case ConvertedShape converted -> addInside(path, role, converted.saved());
             case Shape.PromiseOf(Shape value) -> addShape(path + ".get()", Role.CONTENT, path, value);
             case ItemsShape items -> addShape(path + "[]", Role.CONTENT, path, items.item());
             case MapShape map -> {
@@ -216,6 +219,7 @@ final class SchemaBuilder {
             when items.type() == EnumSet.class || SortedSet.class.isAssignableFrom(items.type()) -> "sorted set";
             case ItemsShape items -> Set.class.isAssignableFrom(items.type()) ? "set" : "list";
             case MapShape map -> map.sorted() || map.type() == EnumMap.class ? "sorted map" : "map";
+            case ConvertedShape converted -> typeOf(converted.saved());
             case EnumShape _ -> "enum";
             case RecordShape _ -> "record";
             case SealedShape _ -> "sealed interface";

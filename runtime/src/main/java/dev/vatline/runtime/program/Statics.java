@@ -70,7 +70,7 @@ final class Statics {
                 }
             }
         }
-        if (level != Object.class && level != Record.class && level != Enum.class) {
+        if (level != Object.class && level != Record.class && level != Enum.class && !loader.isOfLibrary(level)) {
             throw new Changeable(value);
         }
     }

@@ -56,6 +56,7 @@ final class Watch {
             excusedNanos = 0;
         } else if (nanos - startedNanos > SAMPLED_AFTER_NANOS
                 && excusedNanos < MAX_EXCUSED_NANOS
+                && !meter.isLoading()
                 && isWarmingUp(thread.getStackTrace())) {
             excusedNanos += nanos - lookedNanos;
         }
@@ -69,7 +70,7 @@ final class Watch {
         return Finding.OVERDUE;
     }
 
-    /** Processor time, and time for which class-path code has been seen to sleep or wait. */
+    /** Processor time, and time for which a library or class-path code has been seen to sleep or wait. */
     private long usedNanos() {
         long wallNanos = System.nanoTime();
         if (startedNanos != NOT_READ && isWaiting()) {
@@ -81,7 +82,7 @@ final class Watch {
 
     private boolean isWaiting() {
         Thread.State state = thread.getState();
-        return meter.isTrusted() && (state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING);
+        return state == Thread.State.WAITING || state == Thread.State.TIMED_WAITING;
     }
 
     private @Nullable List<StackTraceElement> safeCallerIn(StackTraceElement[] stack) {

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.values.ConvertedShape;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Encoder;
 import dev.vatline.values.EnumShape;
@@ -86,6 +87,7 @@ public final class KeyCodec {
         switch (shape) {
             case Shape.Primitive primitive -> check(primitive.scalar(), nesting);
             case Scalar scalar when SCALARS.contains(scalar) -> {}
+            case ConvertedShape converted when nesting < MAX_NESTING -> check(converted.saved(), nesting + 1);
             case EnumShape _, Shape.RemoteOf _, Shape.PromiseOf _ -> {}
             case RecordShape record
             when nesting < MAX_NESTING -> record.components().forEach(part -> check(part, nesting + 1));
@@ -100,6 +102,7 @@ public final class KeyCodec {
         switch (shape) {
             case Shape.Primitive primitive -> writeScalar(primitive.scalar(), key, out);
             case Scalar scalar -> writeScalar(scalar, key, out);
+            case ConvertedShape converted -> write(converted.saved(), converted.save(key), out, scope, mentioned);
             case EnumShape constants -> writeScalar(Scalar.STRING, constants.nameOf((Enum<?>) key), out);
             case RecordShape record -> {
                 for (int i = 0; i < record.components().size(); i++) {
@@ -148,6 +151,7 @@ public final class KeyCodec {
         return switch (shape) {
             case Shape.Primitive primitive -> readScalar(primitive.scalar(), in);
             case Scalar scalar -> readScalar(scalar, in);
+            case ConvertedShape converted -> converted.restore(read(converted.saved(), in, scope));
             case EnumShape constants -> constants.constant((String) readScalar(Scalar.STRING, in));
             case RecordShape record -> {
                 @Nullable Object[] parts = new Object[record.components().size()];

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Refusal;
@@ -36,6 +37,9 @@ public final class TurnRunner {
 
     /** The class that calls a program's methods. */
     private static final String INVOKER = "dev.vatline.values.Invokers";
+
+    /** The name of the loader of a deployed program's libraries. */
+    public static final String LIBRARY_LOADER = "vat-library";
 
     /** How far the turn got. */
     public enum Progress {
@@ -111,6 +115,7 @@ public final class TurnRunner {
             return undone(OutOfMemoryRetry.blame(error)).deciding(resolver);
         } finally {
             code.endBudget();
+            scope.end();
             CurrentTurn.set(null);
         }
     }
@@ -213,12 +218,18 @@ public final class TurnRunner {
             code.checkBudget();
             failure = Outcomes.threw(error, scope.origin() + line(error));
             isDeliberate = error instanceof Refusal || error instanceof Failure;
+            if (!isDeliberate) {
+                log(error);
+            }
         } catch (Throwable worse) {
             boolean trusted = worse.getClass().getClassLoader() == null
                     || Objects.equals(worse.getClass().getClassLoader(), TurnRunner.class.getClassLoader());
             failure = trusted
                     ? Outcomes.threw(worse, scope.origin() + line(worse))
                     : Outcomes.threw(new Refusal("its exception could not be read"), scope.origin());
+            if (trusted && worse.getCause() == null) {
+                log(worse);
+            }
         }
         failure = progress == Progress.STARTED ? failure : failure.asNotRun();
         if (scope.hasMetUnreadableRow()) {
@@ -229,6 +240,13 @@ public final class TurnRunner {
         }
         // A call that throws is undone whole, and its caller is told. A step is the rest of work that has taken effect.
         return delivery.isContinuation() && !isDeliberate ? Turn.parked(failure) : Turn.failed(failure);
+    }
+
+    /** A call that cannot be read is its caller's mistake, and a host's refusals are answers. */
+    private void log(Throwable error) {
+        if (progress != Progress.CALL_UNREADABLE && !Names.isHost(delivery.object())) {
+            TurnLog.failed(scope.origin(), error);
+        }
     }
 
     private static boolean isConstruction(TurnScope scope) {
@@ -248,6 +266,7 @@ public final class TurnRunner {
         for (int i = 0; i + 1 < frames.length; i++) {
             String name = frames[i].getClassName();
             boolean isOurs = frames[i].getModuleName() != null
+ || LIBRARY_LOADER.equals(frames[i].getClassLoaderName())
                     || name.startsWith("dev.vatline.runtime.")
                     || name.startsWith("dev.vatline.values.")
                     || name.startsWith("dev.vatline.api.");

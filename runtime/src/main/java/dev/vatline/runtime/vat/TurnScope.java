@@ -39,6 +39,7 @@ public final class TurnScope implements Scope {
     private final List<RowTable<?, ?>> changedTables = new ArrayList<>();
     private final List<Step> steps = new ArrayList<>();
     private String method = "";
+    private boolean isOver;
     private @Nullable RowCopies copies;
     private final KeptComponents kept = new KeptComponents();
     private Optional<Set<String>> doubtful = Optional.empty();
@@ -59,12 +60,17 @@ public final class TurnScope implements Scope {
         return this;
     }
 
+    /** A library's static field can keep a reference or a table past its turn. It must not work in another. */
     public Delivery delivery() {
+        if (isOver) {
+            throw new IllegalStateException("a reference or a table was kept outside saved state, and is from another turn");
+        }
         return delivery;
     }
 
     /** Adds an act that sends or saves this many bytes. */
     public void add(Act act, int sizeBytes) {
+        var _ = delivery();
         if (acts.size() >= Limits.TURN_ACTS || actBytes + sizeBytes > Limits.TURN_BYTES) {
             throw new ValueException(
                     ValueException.Kind.TOO_LARGE,
@@ -91,7 +97,7 @@ public final class TurnScope implements Scope {
     @Override
     public Handle call(Handle target, Value message) {
         long name = target.name();
-        long result = delivery.fresh(Names.Kind.PROMISE);
+        long result = delivery().fresh(Names.Kind.PROMISE);
         add(new Act.Send(name, message, result), message.sizeBytes());
         return handle(result);
     }
@@ -103,7 +109,7 @@ public final class TurnScope implements Scope {
 
     @Override
     public @Nullable Outcome outcome(Handle promise) {
-        return delivery.outcome(promise.name());
+        return delivery().outcome(promise.name());
     }
 
     @Override
@@ -169,6 +175,10 @@ public final class TurnScope implements Scope {
         own = object;
     }
 
+    void end() {
+        isOver = true;
+    }
+
     void running(String label) {
         method = label;
     }
@@ -184,7 +194,7 @@ public final class TurnScope implements Scope {
     LiveObject live(Durable<?> object) {
         LiveObject live = find(object);
         if (live == null) {
-            live = new LiveObject(delivery.fresh(Names.Kind.OBJECT), ObjectType.of(object.getClass()), null);
+            live = new LiveObject(delivery().fresh(Names.Kind.OBJECT), ObjectType.of(object.getClass()), null);
             live.bind(object);
             add(new Act.MakeObject(live.name()), 0);
             made.add(live);
@@ -202,6 +212,7 @@ public final class TurnScope implements Scope {
     }
 
     void changed(RowTable<?, ?> table, Durable<?> owner) {
+        var _ = delivery();
         live(owner);
         changedTables.add(table);
     }

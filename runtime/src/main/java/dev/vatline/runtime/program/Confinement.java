@@ -1,0 +1,121 @@
+package dev.vatline.runtime.program;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LineNumber;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Rewrites one class, so that a use which {@link LibraryRules} refuses throws when it is reached. Other calls get one of
+ * the {@link Guards} before them, or one of the {@link Substitutes} in their place.
+ */
+final class Confinement {
+    private static final ClassDesc GUARDS = ClassDesc.of(Guards.class.getName());
+    private static final ClassDesc SUBSTITUTES = ClassDesc.of(Substitutes.class.getName());
+
+    private final Rewriter jar;
+    /** The uses that need anything done, each with the class outside the jar that has the member. */
+    private final Map<MemberRefEntry, String> owners = new HashMap<>();
+
+    private int line;
+
+    Confinement(Rewriter jar) {
+        this.jar = jar;
+    }
+
+    /** Whether a member can be used as it is, and so by reflection too. */
+    static boolean isFree(String owner, String member, String descriptor) {
+        return LibraryRules.allows(owner, member, descriptor)
+                && Guards.before(owner, member) == null
+                && !Substitutes.covers(owner, member);
+    }
+
+    ClassModel confine(ClassModel model, ClassFile files) {
+        for (PoolEntry entry : model.constantPool()) {
+            if (entry instanceof MemberRefEntry member
+                    && jar.ownerOutside(member) instanceof String owner
+                    && !isFree(owner, member.name().stringValue(), member.type().stringValue())) {
+                owners.put(member, owner);
+            }
+        }
+        if (owners.isEmpty() && model.methods().stream().noneMatch(Confinement::isFinalizer)) {
+            return model;
+        }
+        ClassTransform withoutFinalizer =
+                ClassTransform.dropping(element -> element instanceof MethodModel method && isFinalizer(method));
+        return files.parse(files.transformClass(
+                model,
+                withoutFinalizer.andThen(
+                        ClassTransform.transformingMethodBodies((out, element) -> rewrite(model, element, out)))));
+    }
+
+    static boolean isFinalizer(MethodModel method) {
+        return method.methodName().equalsString("finalize")
+                && method.methodType().equalsString("()V");
+    }
+
+    private void rewrite(ClassModel model, CodeElement element, CodeBuilder out) {
+        if (element instanceof LineNumber number) {
+            line = number.line();
+        }
+        MemberRefEntry member = switch (element) {
+            case InvokeInstruction call -> call.method();
+            case FieldInstruction access -> access.field();
+            default -> null;
+        };
+        String owner = owners.get(member);
+        if (member == null || owner == null) {
+            out.with(element);
+            return;
+        }
+        String name = member.name().stringValue();
+        if (!(element instanceof InvokeInstruction call
+                && LibraryRules.allows(owner, name, member.type().stringValue())
+                && (guard(owner, call, out) || substitute(owner, call, out)))) {
+            out.loadConstant(LibraryRules.refusal(owner, name, Site.show(model, line)))
+                    .invokestatic(GUARDS, "refuse", MethodTypeDesc.of(CD_void, CD_String))
+                    .with(element);
+        }
+    }
+
+    /** The call stays where it is, since the JDK checks a reflective one against its caller. */
+    private static boolean guard(String owner, InvokeInstruction call, CodeBuilder out) {
+        Guards.Guard guard = Guards.before(owner, call.name().stringValue());
+        if (guard == null) {
+            return false;
+        }
+        List<ClassDesc> types = Precaution.operandTypes(call);
+        int[] slots = Operands.store(types, out);
+        guard.operands().forEach(operand -> out.aload(slots[operand]));
+        List<ClassDesc> parameters = Collections.nCopies(guard.operands().size(), CD_Object);
+        out.invokestatic(GUARDS, guard.method(), MethodTypeDesc.of(CD_void, parameters));
+        Operands.load(types, slots, out).with(call);
+        return true;
+    }
+
+    private static boolean substitute(String owner, InvokeInstruction call, CodeBuilder out) {
+        MethodTypeDesc type = MethodTypeDesc.of(call.typeSymbol().returnType(), Precaution.operandTypes(call));
+        String substitute = Substitutes.inPlaceOf(owner, call.name().stringValue(), type);
+        if (substitute != null) {
+            out.invokestatic(SUBSTITUTES, substitute, type);
+        }
+        return substitute != null;
+    }
+}

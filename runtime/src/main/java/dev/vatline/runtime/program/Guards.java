@@ -1,0 +1,121 @@
+package dev.vatline.runtime.program;
+
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Member;
+import java.lang.reflect.Modifier;
+import java.net.URL;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that {@link Confinement} puts before the calls whose operands decide whether they are allowed. */
+public final class Guards {
+    private static final Set<String> REFLECTIVE_USES =
+            AllowList.words("", "invoke newInstance setAccessible trySetAccessible");
+    private static final Set<String> FIELD_USES = AllowList.words("", """
+            get getBoolean getByte getChar getDouble getFloat getInt getLong getShort
+            set setBoolean setByte setChar setDouble setFloat setInt setLong setShort
+            """);
+    private static final Set<String> XML_READERS = AllowList.words("", """
+            javax/xml/parsers/DocumentBuilderFactory javax/xml/parsers/SAXParser javax/xml/stream/XMLInputFactory
+            org/xml/sax/XMLReader
+            """);
+
+    /** A method of this class, and which of a call's operands it takes. The receiver is the first. */
+    record Guard(String method, List<Integer> operands) {}
+
+    /** A library that was written for a security manager expects this kind, and often has another way. */
+    static final class NotAllowed extends SecurityException {
+        NotAllowed(String message) {
+            super(message);
+        }
+    }
+
+    private Guards() {}
+
+    static @Nullable Guard before(String owner, String method) {
+        Guard onReceiver = new Guard("reflect", List.of(0));
+        return switch (owner) {
+            case "java/lang/reflect/AccessibleObject",
+                    "java/lang/reflect/Constructor",
+                    "java/lang/reflect/Executable",
+                    "java/lang/reflect/Method" -> REFLECTIVE_USES.contains(method) ? onReceiver : null;
+            case "java/lang/reflect/Field" ->
+                REFLECTIVE_USES.contains(method) || FIELD_USES.contains(method) ? onReceiver : null;
+            case "java/lang/Class" -> method.equals("newInstance") ? new Guard("construct", List.of(0)) : null;
+            case "java/lang/invoke/MethodHandles$Lookup" -> beforeLookup(method);
+            case "java/net/URL" -> method.equals("openStream") ? new Guard("open", List.of(0)) : null;
+            default ->
+                XML_READERS.contains(owner) && (method.equals("setAttribute") || method.equals("setProperty"))
+                        ? new Guard("configureXml", List.of(1, 2))
+                        : null;
+        };
+    }
+
+    private static @Nullable Guard beforeLookup(String method) {
+        if (method.startsWith("unreflect")) {
+            return new Guard("reflect", List.of(1));
+        } else if (method.equals("findConstructor")) {
+            return new Guard("findConstructor", List.of(1, 2));
+        }
+        return method.startsWith("find") && !method.equals("findClass") ? new Guard("find", List.of(1, 2, 3)) : null;
+    }
+
+    public static void refuse(String message) {
+        throw new NotAllowed(message);
+    }
+
+    /** Reflection reaches the program, its libraries, and what they could call directly. */
+    public static void reflect(Object target) {
+        if (target instanceof Object[] several) {
+            List.of(several).forEach(Guards::reflect);
+        } else if (target instanceof Member member && !isOfProgram(member.getDeclaringClass())) {
+            Class<?> owner = member.getDeclaringClass();
+            String name = member instanceof Constructor ? "<init>" : member.getName();
+            // The JDK's modules keep their own private members closed.
+            if (!Modifier.isPublic(member.getModifiers()) && !owner.getModule().isNamed()) {
+                refuse(LibraryRules.refusal(Places.nameOf(owner), name, null));
+            }
+            find(
+                    owner,
+                    name,
+                    member instanceof Executable code ? MethodType.methodType(void.class, code.getParameterTypes()) : "");
+        }
+    }
+
+    public static void construct(Object type) {
+        findConstructor(type, MethodType.methodType(void.class));
+    }
+
+    public static void findConstructor(Object type, Object signature) {
+        find(type, "<init>", signature);
+    }
+
+    public static void find(Object type, Object member, Object signature) {
+        String descriptor = signature instanceof MethodType method ? method.descriptorString() : "";
+        if (type instanceof Class<?> owner
+                && !isOfProgram(owner)
+                && !Confinement.isFree(Places.nameOf(owner), (String) member, descriptor)) {
+            refuse(LibraryRules.refusal(Places.nameOf(owner), (String) member, null));
+        }
+    }
+
+    public static void open(Object address) {
+        if (!((URL) address).getProtocol().equals(LibraryLoader.PROTOCOL)) {
+            refuse("opening " + address + " is not allowed: a library can read only the resources in its program's jar");
+        }
+    }
+
+    /** A setting whose value is text can name a file or a protocol. */
+    public static void configureXml(Object name, @Nullable Object value) {
+        if (value instanceof Object[] || (value instanceof String text && !text.matches("[0-9]*"))) {
+            refuse("this value of " + name + " is not allowed: an XML reader in a vat cannot open files or sockets");
+        }
+    }
+
+    static boolean isOfProgram(Class<?> type) {
+        return type.getClassLoader() instanceof ProgramLoader || type.getClassLoader() instanceof LibraryLoader;
+    }
+}

@@ -1,0 +1,39 @@
+package dev.vatline.runtime.program;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a program's jar has besides its own classes: the classes of the jars inside it, and everyone's resources. */
+final class Libraries {
+    private final Map<String, byte[]> classes = new HashMap<>();
+    private final Map<String, List<byte[]>> resources = new HashMap<>();
+
+    /** As on a class path, the first class of a name hides any other. */
+    void addClass(String internalName, byte[] bytes) {
+        classes.putIfAbsent(internalName, bytes);
+    }
+
+    void addResource(String path, byte[] bytes) {
+        resources.computeIfAbsent(path, _ -> new ArrayList<>()).add(bytes);
+    }
+
+    boolean has(String internalName) {
+        return classes.containsKey(internalName);
+    }
+
+    /** Parsed anew, since a model is not safe for several threads. */
+    @Nullable
+    ClassModel model(String internalName) {
+        byte[] bytes = classes.get(internalName);
+        return bytes == null ? null : ClassFile.of().parse(bytes);
+    }
+
+    List<byte[]> resources(String path) {
+        return resources.getOrDefault(path, List.of());
+    }
+}

@@ -1,0 +1,124 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.api.Durable;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.reflect.AccessFlag;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the confined and metered form of one jar's classes: its own at once, and a library's when it is first needed. */
+final class Rewriter {
+    private static final int MAX_HIERARCHY_DEPTH = 100;
+
+    /** @param members each one's name and descriptor */
+    private record Outline(String parent, boolean isInterface, Set<String> members) {
+        static Outline of(ClassModel model) {
+            Set<String> members = new HashSet<>();
+            model.methods().forEach(it -> members.add(it.methodName() + "" + it.methodType()));
+            model.fields().forEach(it -> members.add(it.fieldName() + "" + it.fieldType()));
+            return new Outline(
+                    model.superclass().map(ClassEntry::asInternalName).orElse(""),
+                    model.flags().has(AccessFlag.INTERFACE),
+                    members);
+        }
+    }
+
+    private final Libraries libraries;
+    private final Map<String, Outline> outlines = new ConcurrentHashMap<>();
+    private final Map<String, byte[]> own = new HashMap<>();
+    private final Map<String, byte[]> ofLibraries = new ConcurrentHashMap<>();
+    private final ClassHierarchyResolver hierarchy;
+
+    Rewriter(Map<String, ClassModel> models, Libraries libraries) {
+        this.libraries = libraries;
+        models.forEach((name, model) -> outlines.put(name, Outline.of(model)));
+        ClassHierarchyResolver inJar = this::infoOf;
+        // A library can mention an optional one that is absent, in code that never runs.
+        hierarchy = inJar.orElse(ClassHierarchyResolver.ofClassLoading(Durable.class.getClassLoader()))
+                .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object));
+    }
+
+    Libraries libraries() {
+        return libraries;
+    }
+
+    /** Throws {@link ProgramRefused} if it cannot be done. */
+    void addOwn(String internalName, ClassModel model, Places places) {
+        try {
+            own.put(internalName, Metering.rewrite(model, hierarchy, false, new Confinement(this)));
+        } catch (IllegalArgumentException error) {
+            throw new ProgramRefused(places.ofClass(internalName) + ": " + unmetered(error));
+        }
+    }
+
+    byte @Nullable [] ownClass(String internalName) {
+        return own.get(internalName);
+    }
+
+    byte @Nullable [] libraryClass(String internalName) {
+        byte[] known = ofLibraries.get(internalName);
+        if (known != null) {
+            return known;
+        }
+        try {
+            ClassModel model = libraries.model(internalName);
+            if (model == null) {
+                return null;
+            }
+            byte[] bytes = Metering.rewrite(model, hierarchy, true, new Confinement(this));
+            ofLibraries.put(internalName, bytes);
+            return bytes;
+        } catch (IllegalArgumentException error) {
+            throw new LinkageError(internalName.replace('/', '.') + ": " + unmetered(error));
+        }
+    }
+
+    /** The class outside the jar in which the search for a member goes on, or null if a class of the jar declares it. */
+    @Nullable
+    String ownerOutside(MemberRefEntry member) {
+        String owner = member.owner().asSymbol().isArray()
+                ? "java/lang/Object"
+                : member.owner().asInternalName();
+        for (int depth = 0; depth < MAX_HIERARCHY_DEPTH; depth++) {
+            Outline outline = outlineOf(owner);
+            if (outline == null) {
+                break;
+            } else if (outline.members.contains(member.name() + "" + member.type())) {
+                return null;
+            }
+            owner = outline.parent;
+        }
+        return owner;
+    }
+
+    private @Nullable Outline outlineOf(String internalName) {
+        return outlines.computeIfAbsent(
+                internalName, name -> libraries.has(name) ? Outline.of(Objects.requireNonNull(libraries.model(name))) : null);
+    }
+
+    private @Nullable ClassHierarchyInfo infoOf(ClassDesc type) {
+        Outline outline = outlineOf(AllowList.internalName(type));
+        if (outline == null) {
+            return null;
+        }
+        return outline.isInterface
+                ? ClassHierarchyInfo.ofInterface()
+                : ClassHierarchyInfo.ofClass(ClassDesc.ofInternalName(outline.parent));
+    }
+
+    private static String unmetered(IllegalArgumentException error) {
+        return "the class cannot be metered: "
+                + String.valueOf(error.getMessage()).lines().findFirst().orElse("");
+    }
+}

@@ -1,0 +1,236 @@
+package dev.vatline.runtime.program;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.values.directory.HostDirectory;
+import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.Bench;
+import dev.vatline.runtime.Jars;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Real libraries, in deployed programs. Each sample's body is on line 4 of its source. */
+class LibrariesTest {
+    private static final List<Class<?>> GUAVA = List.of(
+            com.google.common.base.Joiner.class,
+            com.google.common.util.concurrent.internal.InternalFutureFailureAccess.class);
+    private static final List<Class<?>> LANG = List.of(org.apache.commons.lang3.StringUtils.class);
+    private static final List<Class<?>> MONEY = List.of(org.joda.money.Money.class, org.iban4j.Iban.class);
+    private static final List<Class<?>> JACKSON_2 = List.of(
+            com.fasterxml.jackson.databind.ObjectMapper.class,
+            com.fasterxml.jackson.core.JsonParser.class,
+            com.fasterxml.jackson.annotation.JsonProperty.class);
+    private static final List<Class<?>> JACKSON_3 = List.of(
+            tools.jackson.databind.ObjectMapper.class,
+            tools.jackson.core.JsonParser.class,
+            com.fasterxml.jackson.annotation.JsonProperty.class);
+
+    private static final String CONVERSIONS = """
+            public record Amount(String currency, BigDecimal amount) {}
+            public static class Moneys implements Conversion<Money, Amount> {
+              public Amount save(Money money) { return new Amount(money.getCurrencyUnit().getCode(), money.getAmount().abs()); }
+              public Money restore(Amount saved) { return Money.of(CurrencyUnit.of(saved.currency), saved.amount); }
+            }
+            public static class Ibans implements Conversion<Iban, String> {
+              public String save(Iban iban) { return iban.toString(); }
+              public Iban restore(String saved) { return Iban.valueOf(saved); }
+            }
+            """;
+
+    @Test
+    void guavaHasCollectionsCachesAndHashes() {
+        assertThat(run(GUAVA, "com.google.common.collect.* com.google.common.cache.* com.google.common.hash.*", """
+                        Multimap<Integer, String> byLength = Multimaps.index(NAMES, String::length);
+                        result = byLength + " " + SQUARES.getUnchecked(7) + " " + Range.closed(1, 5).contains(3) + " "
+                            + Hashing.sha256().hashUnencodedChars("a").toString().length() + " "
+                            + NAMES.stream().sorted(Ordering.natural().reversed()).collect(ImmutableSet.toImmutableSet());
+                        """, """
+                        static final ImmutableList<String> NAMES = ImmutableList.of("ann", "bob", "cleo");
+                        static final LoadingCache<Integer, Integer> SQUARES =
+                            CacheBuilder.newBuilder().maximumSize(10).recordStats().build(CacheLoader.from(n -> n * n));
+                        """))
+                .isEqualTo("{3=[ann, bob], 4=[cleo]} 49 true 64 [cleo, bob, ann]");
+    }
+
+    @Test
+    void commonsLangCanReflectOnTheProgram() {
+        assertThat(run(LANG, "org.apache.commons.lang3.* org.apache.commons.lang3.builder.*", """
+                        result = StringUtils.leftPad("7", 3, '0') + SystemUtils.isJavaVersionAtLeast(JavaVersion.JAVA_17)
+                            + ToStringBuilder.reflectionToString(new Point(), ToStringStyle.JSON_STYLE);
+                        """, "static class Point { private int x = 1; }"))
+                .isEqualTo("007true{\"x\":1}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"com.fasterxml.jackson", "tools.jackson"})
+    void jacksonReadsAndWritesTheProgramsClasses(String root) {
+        String imports = "%s.databind.* %1$s.core.type.* com.fasterxml.jackson.annotation.*".formatted(root);
+
+        assertThat(run(root.startsWith("com") ? JACKSON_2 : JACKSON_3, imports, """
+                        List<Order> orders = JSON.readValue("[{\\"ref\\":\\"a\\",\\"lines\\":[{\\"sum\\":1.50}]}]", ORDERS);
+                        result = JSON.writeValueAsString(orders) + JSON.readTree("{\\"n\\":2}").get("n").asInt();
+                        """, """
+                        static final ObjectMapper JSON = new ObjectMapper();
+                        static final TypeReference<List<Order>> ORDERS = new TypeReference<>() {};
+                        record Order(@JsonProperty("ref") String id, List<Line> lines) {}
+                        static class Line { public BigDecimal sum; }
+                        """))
+                .isEqualTo("[{\"ref\":\"a\",\"lines\":[{\"sum\":1.50}]}]2");
+    }
+
+    @Test
+    void convertedTypesAreSavedInFieldsRowsAndKeys() {
+        Bench bench = bench(MONEY, "org.joda.money.* org.iban4j.*", """
+                total = total.plus(Money.parse(count < 3 ? "EUR 1.25" : "EUR -9"));
+                paid.put(Iban.valueOf("DE89370400440532013000"), total);
+                result = List.of(total, paid.read(paid.all(), 9).rows().getFirst().key().getBankCode());
+                """, "Money total = Money.zero(CurrencyUnit.EUR); final Table<Iban, Money> paid = table();" + CONVERSIONS);
+        long app = bench.create("app.App");
+        bench.ask(app, "run");
+
+        assertThat(bench.ask(app, "run")).hasToString("[{currency=EUR, amount=2.50}, 37040044]");
+        assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("Moneys would not restore this Money");
+    }
+
+    @Test
+    void aLibrarysTypeNeedsAConversionToBeSaved() {
+        assertThatThrownBy(() -> bench(MONEY, "org.joda.money.*", "", "Money total;"))
+                .hasMessageContainingAll("org.joda.money.Money is not a value", "Conversion");
+    }
+
+    @Test
+    void theJdkSignsAndVerifies() {
+        assertThat(run(List.of(), "javax.crypto.* javax.crypto.spec.* java.security.* java.security.spec.*", """
+                        Mac mac = Mac.getInstance("HmacSHA256"); mac.init(KEY);
+                        byte[] digest = mac.doFinal("what do ya want for nothing?".getBytes());
+                        Signature signer = Signature.getInstance("Ed25519");
+                        KeyFactory keys = KeyFactory.getInstance("Ed25519");
+                        signer.initSign(keys.generatePrivate(new EdECPrivateKeySpec(NamedParameterSpec.ED25519, new byte[32])));
+                        signer.update(digest); byte[] signature = signer.sign();
+                        signer.initVerify(keys.generatePublic(new X509EncodedKeySpec(HexFormat.of().parseHex(
+                            "302a300506032b65700321003b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29"))));
+                        signer.update(digest);
+                        result = HexFormat.of().formatHex(digest, 0, 4) + signer.verify(signature);
+                        """, "static final SecretKeySpec KEY = new SecretKeySpec(\"Jefe\".getBytes(), \"HmacSHA256\");"))
+                .isEqualTo("5bdcc146true");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            XPathFactory.newInstance().newXPath().evaluate("/a", DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new InputSource(in)))
+            stream(XMLInputFactory.newFactory().createXMLStreamReader(in))
+            sax(in)
+            """)
+    void xmlReadersReadTextButNoFile(String reading, @TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("outside.txt"), "outside");
+        Bench bench = bench(
+                List.of(),
+                "java.io.* javax.xml.parsers.* javax.xml.stream.* javax.xml.xpath.* org.xml.sax.*",
+                """
+                Reader in = new StringReader(count == 1 ? "<a>paid</a>" : "<!DOCTYPE a [<!ENTITY e SYSTEM '%s'>]><a>&e;</a>");
+                result = %s;
+                """.formatted(file.toUri(), reading),
+                """
+                String stream(XMLStreamReader in) throws Exception {
+                  while (in.next() != XMLStreamConstants.START_ELEMENT) {} return in.getElementText(); }
+                String sax(Reader in) throws Exception { StringBuilder text = new StringBuilder();
+                  SAXParserFactory.newInstance().newSAXParser().parse(new InputSource(in), new org.xml.sax.helpers.DefaultHandler() {
+                    public void characters(char[] chars, int from, int length) { text.append(chars, from, length); } });
+                  return text.toString(); }
+                """);
+        long app = bench.create("app.App");
+
+        assertThat(bench.ask(app, "run")).isEqualTo("paid");
+        assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("accessExternalDTD");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SystemUtils.getJavaIoTmpDir();                                      | (SystemUtils.java:  | new java.io.File is not allowed
+            ThreadUtils.sleepQuietly(Duration.ZERO);                            | (ThreadUtils.java:  | java.lang.Thread.sleep is not allowed
+            MethodUtils.invokeStaticMethod(System.class, "getenv");             | java.lang.System    | getenv is not allowed
+            ConstructorUtils.invokeConstructor(ClassUtils.getClass("java.lang.Thread")); | new java.lang.Thread | is not allowed
+            FieldUtils.readField(directory(), "scope", true);                   | HostDirectory.scope | is not allowed
+            """)
+    void aLibrarysForbiddenCallFailsWhenItRuns(String body, String place, String reason) {
+        assertThatThrownBy(() -> run(LANG, "org.apache.commons.lang3.* org.apache.commons.lang3.reflect.*", body, ""))
+                .hasMessageContainingAll("NotAllowed", place, reason, "(App.java:4)");
+    }
+
+    @Test
+    void aLibrarysContainerThatCanChangeIsRefusedInAStaticField() {
+        assertThatThrownBy(() -> run(GUAVA, "com.google.common.collect.*", "", """
+                        static final Multimap<String, String> SEEN = ArrayListMultimap.create();
+                        """))
+                .hasMessageContaining("the static field SEEN holds a com.google.common.collect.ArrayListMultimap");
+    }
+
+    @Test
+    void cachesAreDroppedWhenATurnIsAbortedInALibraryAndAKeptTableIsUseless() {
+        Bench bench = bench(GUAVA, "com.google.common.cache.*", """
+                result = CACHE.size(); CACHE.put(count, rows);
+                if (count == 3) CACHE.get(9, () -> { while (true) {} });
+                """, """
+                static final Cache<Integer, Table<String, String>> CACHE = CacheBuilder.newBuilder().build();
+                final Table<String, String> rows = table();
+                public Promise<String> other() { return Promise.of(CACHE.getIfPresent(1).get("secret")); }
+                """);
+        long app = bench.create("app.App");
+        bench.ask(app, "run");
+        assertThatThrownBy(() -> bench.ask(bench.create("app.App"), "other")).hasMessageContaining("another turn");
+        assertThat(bench.ask(app, "run")).isEqualTo(1L);
+
+        assertThatThrownBy(() -> bench.ask(app, "run")).hasMessageContaining("TurnAborted");
+
+        assertThat(bench.ask(bench.create("app.App"), "run")).isEqualTo(0L);
+    }
+
+    private static Object run(List<Class<?>> libraries, String imports, String body, String members) {
+        Bench bench = bench(libraries, imports, body, members);
+        return bench.ask(bench.create("app.App"), "run");
+    }
+
+    private static Bench bench(List<Class<?>> libraries, String imports, String body, String members) {
+        Map<String, byte[]> files = new TreeMap<>(Jars.classes("""
+                %s interface Job extends Remote { Promise<Object> run() throws Exception; %s }
+                class App extends Durable<Void> implements Job { int count;
+                  public Promise<Object> run() throws Exception { count++; Object result = null;
+                    %s
+                    return Promise.of(result); }
+                  %s
+                }
+                """.formatted(
+                imports.replaceAll("\\S+", "import $0;"),
+                members.contains("other()") ? "Promise<String> other();" : "",
+                body,
+                members)));
+        if (members.contains("Conversion")) {
+            files.put("META-INF/services/dev.vatline.api.Conversion", "app.App$Moneys\r\napp.App$Ibans # \n".getBytes(UTF_8));
+        }
+        libraries.forEach(type -> files.put("META-INF/lib/" + type.getName() + ".jar", jarOf(type)));
+        LoadedProgram program = LoadedProgram.load(Jars.zip(files));
+        return new Bench(delivery -> new TurnRunner(
+                        new TurnScope(delivery), program)
+                .run(scope -> new HostDirectory(scope, 0, "app")));
+    }
+
+    private static byte[] jarOf(Class<?> type) {
+        try (var in = type.getProtectionDomain().getCodeSource().getLocation().openStream()) {
+            return in.readAllBytes();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+}

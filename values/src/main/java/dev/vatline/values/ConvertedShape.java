@@ -1,0 +1,132 @@
+package dev.vatline.values;
+
+import dev.vatline.api.Conversion;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalAmount;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A class that is written as another type, by a program's {@link Conversion}. */
+public final class ConvertedShape implements Shape {
+    /** {@link ValueWriter} has its own way to write these. */
+    private static final List<Class<?>> WRITTEN_OTHERWISE =
+            List.of(Collection.class, Map.class, TemporalAccessor.class, TemporalAmount.class);
+
+    private static final ClassValue<Optional<ConvertedShape>> COVERING = new ClassValue<>() {
+        @Override
+        protected Optional<ConvertedShape> computeValue(Class<?> type) {
+            return type.getClassLoader() == null || WRITTEN_OTHERWISE.stream().anyMatch(it -> it.isAssignableFrom(type))
+                    ? Optional.empty()
+                    : find(type);
+        }
+    };
+
+    private final Class<?> type;
+    private final Type savedType;
+    private final Conversion<Object, Object> conversion;
+    private final boolean hasEquals;
+    /** Found on first use, because it can contain the converted class. */
+    private volatile @Nullable Shape saved;
+
+    @SuppressWarnings("unchecked")
+    private ConvertedShape(Conversion<?, ?> conversion) {
+        Type[] arguments = Stream.of(conversion.getClass().getGenericInterfaces())
+                .flatMap(it -> it instanceof ParameterizedType generic && generic.getRawType() == Conversion.class
+                        ? Stream.of(generic)
+                        : Stream.empty())
+                .findFirst()
+                .orElseThrow(() -> ValueException.unsupported(
+                        conversion.getClass().getName() + " must itself implement Conversion, with both of its types"))
+                .getActualTypeArguments();
+        this.type = Shapes.erasure(arguments[0]);
+        this.savedType = arguments[1];
+        this.conversion = (Conversion<Object, Object>) conversion;
+        this.hasEquals = Stream.of(type.getMethods())
+                .anyMatch(method -> method.getName().equals("equals") && method.getDeclaringClass() != Object.class);
+    }
+
+    /** The conversion of a class or of one of its ancestors, if its class loader lists one. */
+    static Optional<ConvertedShape> covering(Class<?> type) {
+        return COVERING.get(type);
+    }
+
+    public Class<?> type() {
+        return type;
+    }
+
+    /** What is written. */
+    public Shape saved() {
+        Shape shape = saved;
+        if (shape == null) {
+            shape = Shapes.resolve(savedType, Map.of());
+            if (!(shape instanceof RecordShape || (shape instanceof Scalar && shape != Scalar.ANY))) {
+                throw ValueException.unsupported(describe() + " must be converted to a record or a simple type");
+            }
+            saved = shape;
+        }
+        return shape;
+    }
+
+    public Object save(Object value) {
+        return Objects.requireNonNull(conversion.save(value), "a conversion returned null");
+    }
+
+    public Object restore(Object written) {
+        try {
+            return Objects.requireNonNull(conversion.restore(written), "it returned null");
+        } catch (RuntimeException error) {
+            throw ValueException.wrongType("the conversion to " + describe() + " refused its value: " + error);
+        }
+    }
+
+    /** Throws unless a value would be read back the same. */
+    void requireRoundTrip(Object value) {
+        Object written = save(value);
+        RoundTrip.require(written, saved());
+        Object again = restore(written);
+        if (!(hasEquals ? again.equals(value) : RoundTrip.isSame(save(again), written))) {
+            throw ValueException.unsupported(conversion.getClass().getSimpleName() + " would not restore this "
+                    + describe() + " as it is: " + Values.quote(value.toString()));
+        }
+    }
+
+    @Override
+    public @Nullable Object read(ValueReader in) {
+        Object written = saved().read(in);
+        return written == null ? null : restore(written);
+    }
+
+    @Override
+    public boolean hasNaturalOrder() {
+        return Comparable.class.isAssignableFrom(type);
+    }
+
+    @Override
+    public String describe() {
+        return type.getSimpleName();
+    }
+
+    private static Optional<ConvertedShape> find(Class<?> type) {
+        try {
+            List<ConvertedShape> found = ServiceLoader.load(Conversion.class, type.getClassLoader()).stream()
+                    .map(provider -> new ConvertedShape(provider.get()))
+                    .filter(shape -> shape.type.isAssignableFrom(type))
+                    .toList();
+            if (found.size() > 1) {
+                throw ValueException.unsupported(type.getName() + " has more than one Conversion");
+            }
+            return found.stream().findFirst();
+        } catch (ServiceConfigurationError error) {
+            throw ValueException.unsupported(String.valueOf(error.getMessage()));
+        }
+    }
+}
