@@ -1,5 +1,6 @@
 package dev.vatline.cli.programs;
 
+import java.util.Map;
 import dev.vatline.client.Client;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.directory.FrontDesk;
@@ -29,6 +30,9 @@ abstract class JarCommand extends Connected {
                     "Other programs' vats that its vats may look up, create and end: names, or prefixes that end in *.")
     private @Nullable List<String> reach;
 
+    @Option(names = "--check", description = "Run every check against the cluster, and change nothing.")
+    private boolean onlyChecks;
+
     abstract FrontDesk.Intent intent();
 
     @Override
@@ -42,6 +46,11 @@ abstract class JarCommand extends Connected {
         }
         String program =
                 name == null ? jar.getFileName().toString().replaceFirst("(?i)(-[0-9]+\\.[0-9].*)?\\.jar$", "") : name;
+        if (onlyChecks) {
+            await(client, client.frontDesk().check(program, Files.readAllBytes(jar), intent()));
+            print(Map.of("accepted", program), "The jar would be accepted as " + program + ". Nothing has changed.");
+            return;
+        }
         ProgramInfo info = await(
                 client,
                 client.frontDesk().deploy(program, Files.readAllBytes(jar), intent(), Optional.ofNullable(reach)));

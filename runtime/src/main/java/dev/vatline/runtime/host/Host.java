@@ -73,6 +73,9 @@ public interface Host extends FrontDesk {
     Promise<ProgramInfo> release(String program, byte[] jar, Intent intent, Optional<List<String>> reach);
 
     /** At the program's shard. */
+    Promise<Void> checkRelease(String program, byte[] jar, Intent intent);
+
+    /** At the program's shard. */
     Promise<ProgramInfo> revert(String program, Optional<Integer> version);
 
     /** At every shard. */

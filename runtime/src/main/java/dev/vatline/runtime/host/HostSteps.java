@@ -67,6 +67,8 @@ interface HostSteps {
 
     Promise<ProgramInfo> releaseNow(String program, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach);
 
+    Promise<Void> checkReleaseNow(String program, byte[] jar, FrontDesk.Intent intent);
+
     Promise<ProgramInfo> revertNow(String program, Optional<Integer> version);
 
     Promise<Void> subscribeNow(String program, int kernel);

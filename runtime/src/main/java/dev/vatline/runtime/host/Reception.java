@@ -136,6 +136,13 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
+    public Promise<Void> check(String program, byte[] jar, Intent intent) {
+        requireAdministrator("check programs");
+        Refusals.checkName("program", program);
+        return hosts().shardOf(program).checkRelease(program, jar, intent);
+    }
+
+    @Override
     public Promise<ProgramInfo> rollBack(String program, Optional<Integer> version) {
         requireAdministrator("roll programs back");
         Refusals.checkName("program", program);

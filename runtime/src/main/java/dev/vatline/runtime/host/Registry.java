@@ -55,21 +55,33 @@ record Registry(
     private static final int MOST_PROGRAMS_LISTED = 10_000;
 
     Promise<ProgramInfo> release(String name, byte[] jar, FrontDesk.Intent intent, Optional<List<String>> reach) {
+        Optional<Schema> schema = check(name, jar, intent);
         String digest = Jar.digest(jar);
         Registration before = programs.get(name);
-        if (intent == FrontDesk.Intent.DEPLOY && before == null) {
-            schemas.put(name, Schema.of(cache.get(digest, () -> jar).durableTypes()));
-            jars.put(digest, jar);
-            List<String> names = List.copyOf(reach.orElse(List.of()));
+        List<String> names = List.copyOf(reach.orElse(before == null ? List.of() : before.reach()));
+        if (before != null && schema.isEmpty()) {
+            return change(name, before, before.digests(), before.current(), names);
+        }
+        schemas.put(name, schema.orElseThrow());
+        jars.put(digest, jar);
+        if (before == null) {
             programs.put(name, new Registration(List.of(digest), 1, 0, 0, false, List.of(), names));
             return info(name);
         }
-        before = settled(name);
-        List<String> names = List.copyOf(reach.orElse(before.reach()));
-        if (digest.equals(before.digest(before.current()))) {
-            return change(name, before, before.digests(), before.current(), names);
+        List<String> digests = append(before.digests(), digest);
+        return change(name, before, digests, digests.size(), names);
+    }
+
+    /** Throws if the jar cannot be released. Returns all that the program could then have saved, or nothing if it runs that jar. */
+    Optional<Schema> check(String name, byte[] jar, FrontDesk.Intent intent) {
+        String digest = Jar.digest(jar);
+        if (intent == FrontDesk.Intent.DEPLOY && programs.get(name) == null) {
+            return Optional.of(Schema.of(cache.get(digest, () -> jar).durableTypes()));
         }
-        if (intent == FrontDesk.Intent.DEPLOY) {
+        Registration before = settled(name);
+        if (digest.equals(before.digest(before.current()))) {
+            return Optional.empty();
+        } else if (intent == FrontDesk.Intent.DEPLOY) {
             throw new Refusals.ProgramExists(name);
         }
         Schema saved = saved(name, before);
@@ -80,10 +92,7 @@ record Registry(
             throw new Refusals.UpgradeRefused(
                     problems.stream().map(new Declarations(jar, types)::show).collect(Collectors.joining("\n")));
         }
-        schemas.put(name, upgrade.merged());
-        jars.put(digest, jar);
-        List<String> digests = append(before.digests(), digest);
-        return change(name, before, digests, digests.size(), names);
+        return Optional.of(upgrade.merged());
     }
 
     Promise<ProgramInfo> revert(String name, Optional<Integer> version) {

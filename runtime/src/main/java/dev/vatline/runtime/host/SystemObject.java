@@ -304,6 +304,17 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    public Promise<Void> checkRelease(String program, byte[] jar, Intent intent) {
+        return loading().whenLoaded(program, jar, steps -> steps.checkReleaseNow(program, jar, intent));
+    }
+
+    @Override
+    public Promise<Void> checkReleaseNow(String program, byte[] jar, Intent intent) {
+        registry().check(program, jar, intent);
+        return Promise.done();
+    }
+
+    @Override
     public Promise<ProgramInfo> releaseNow(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
         return registry().release(program, jar, intent, reach);
     }

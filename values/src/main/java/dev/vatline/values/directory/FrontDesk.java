@@ -77,6 +77,9 @@ public interface FrontDesk extends Remote {
      */
     Promise<ProgramInfo> deploy(String program, byte[] jar, Intent intent, Optional<List<String>> reach);
 
+    /** Fails as {@link #deploy} would, and changes nothing. */
+    Promise<Void> check(String program, byte[] jar, Intent intent);
+
     /** Returns to an earlier version: by default, the one that was running before this one. */
     Promise<ProgramInfo> rollBack(String program, Optional<Integer> version);
 
