@@ -56,6 +56,20 @@
       <artifactId>sqlite-jdbc</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Only so that its jar is built before PaymentsIT deploys it. -->
+    <dependency>
+      <groupId>dev.vatline</groupId>
+      <artifactId>vatline-payments</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>

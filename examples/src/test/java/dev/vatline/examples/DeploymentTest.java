@@ -28,10 +28,10 @@ import org.junit.jupiter.api.Test;
 /** The other tests take the programs from the class path. Deployed, they must also pass the isolation checks. */
 class DeploymentTest {
     @Test
-    void theProgramsAreAcceptedAndRunInIsolation() throws Exception {
+    void theProgramsAreAcceptedAndRunInIsolation() {
         World world = World.plan().start();
         Client client = world.client("east");
-        client.await(client.frontDesk().deploy("examples", jar(), FrontDesk.Intent.DEPLOY, Optional.empty()));
+        world.deploy("examples", Path.of("target/classes"));
 
         Bank bank = client.create("bank", Bank.class, Blueprint.of(Branch.class).fromProgram("examples"));
         Account ann = bank.open("ann");
@@ -47,19 +47,5 @@ class DeploymentTest {
         clearing.submit(Collections.nCopies(2000, new Clearing.Payment("ann", "bob", 1)));
         assertThat(client.await(clearing.net()).positions()).isEqualTo(Map.of("ann", -2000L, "bob", 2000L));
         Crashes.assertAtRest(world);
-    }
-
-    private static byte[] jar() throws Exception {
-        Path classes = Path.of(
-                Branch.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try (JarOutputStream jar = new JarOutputStream(bytes);
-                Stream<Path> files = Files.walk(classes)) {
-            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-                jar.putNextEntry(new JarEntry(classes.relativize(file).toString()));
-                Files.copy(file, jar);
-            }
-        }
-        return bytes.toByteArray();
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.simulator;
 
+import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Waiter;
 import dev.vatline.kernel.Census;
@@ -93,6 +94,10 @@ final class Fleet {
 
     List<SimulatedClient> clients() {
         return Collections.unmodifiableList(clients);
+    }
+
+    List<LogLine> logs() {
+        return starter.logs();
     }
 
     SimulatedNode node(String name) {

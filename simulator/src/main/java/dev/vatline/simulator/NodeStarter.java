@@ -1,5 +1,9 @@
 package dev.vatline.simulator;
 
+import dev.vatline.runtime.logging.VatLog;
+import dev.vatline.runtime.logging.LogLine;
+import java.util.Comparator;
+import java.util.ArrayList;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.node.Machine;
 import dev.vatline.node.Node;
@@ -22,11 +26,21 @@ final class NodeStarter {
     private final Engine engine;
     private final Calendar calendar;
 
+    /** Of every process that has run. */
+    private final List<VatLog> logs = new ArrayList<>();
+
     NodeStarter(Plan plan, Charter founding, Engine engine, Calendar calendar) {
         this.plan = plan;
         this.founding = founding;
         this.engine = engine;
         this.calendar = calendar;
+    }
+
+    List<LogLine> logs() {
+        return logs.stream()
+                .flatMap(log -> log.latest(_ -> true, Integer.MAX_VALUE).stream())
+                .sorted(Comparator.comparingLong(LogLine::timeMillis))
+                .toList();
     }
 
     SimulatedDisk newDisk() {
@@ -79,6 +93,7 @@ final class NodeStarter {
     private KernelOpener opener(Host host, Topology topology, Loop loop) {
         VatRuntime runtime =
                 new VatRuntime(topology, plan.programs, load -> loop.schedule(plan.loadTime.toNanos(), load));
+        logs.add(runtime.log());
         return (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
             Programs programs = calendar.watch(runtime.programs(id, settings));

@@ -1,5 +1,12 @@
 package dev.vatline.simulator;
 
+import dev.vatline.values.directory.ProgramInfo;
+import dev.vatline.values.directory.FrontDesk;
+import dev.vatline.runtime.logging.LogLine;
+import dev.vatline.api.Promise;
+import java.util.function.Function;
+import java.util.Optional;
+import java.nio.file.Path;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
 import dev.vatline.client.Client;
@@ -83,6 +90,39 @@ public final class World {
     /** A new operator in a region. */
     public AdminClient operator(String region) {
         return fleet.addOperator(region);
+    }
+
+    /**
+     * Deploys a jar, or a folder such as {@code target/classes}, with the checks, isolation and limits of a real cluster. A
+     * refusal is thrown as a {@code Failure}. A blueprint chooses it with {@code fromProgram}.
+     */
+    public ProgramInfo deploy(String program, Path jarOrFolder) {
+        return release(program, jarOrFolder, FrontDesk.Intent.DEPLOY);
+    }
+
+    /** Runs until every vat of the program has switched, with whatever is in flight. */
+    public ProgramInfo upgrade(String program, Path jarOrFolder) {
+        return release(program, jarOrFolder, FrontDesk.Intent.UPGRADE);
+    }
+
+    /** Returns to the version that ran before. */
+    public ProgramInfo rollBack(String program) {
+        return administer(desk -> desk.rollBack(program, Optional.empty()));
+    }
+
+    /** What deployed programs have logged, and the stacks of all vats' failures, oldest first. Crashes lose none of it. */
+    public List<LogLine> logs() {
+        return fleet.logs();
+    }
+
+    private ProgramInfo release(String program, Path jarOrFolder, FrontDesk.Intent intent) {
+        return administer(desk -> desk.deploy(program, ProgramJars.read(jarOrFolder), intent, Optional.empty()));
+    }
+
+    private ProgramInfo administer(Function<FrontDesk, Promise<ProgramInfo>> change) {
+        try (Client client = client(nodes().getFirst().host().region())) {
+            return client.await(change.apply(client.frontDesk()));
+        }
     }
 
     /** Runs until the future is complete, and gives its value. */

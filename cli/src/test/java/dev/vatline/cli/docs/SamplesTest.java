@@ -37,7 +37,7 @@ class SamplesTest {
     @BeforeAll
     static void readSources() throws IOException {
         sources = new ArrayList<>();
-        try (Stream<Path> modules = Files.list(Page.REPOSITORY)) {
+        try (Stream<Path> modules = Stream.concat(Files.list(Page.REPOSITORY), Files.list(Page.REPOSITORY.resolve("examples")))) {
             for (Path folder : modules.map(module -> module.resolve("src"))
                     .filter(Files::isDirectory)
                     .toList()) {

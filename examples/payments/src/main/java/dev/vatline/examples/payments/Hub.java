@@ -1,0 +1,31 @@
+package dev.vatline.examples.payments;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import org.iban4j.Iban;
+import org.joda.money.Money;
+
+/** Keeps accounts, and pays between them. A large payment stays pending until it is approved. */
+public interface Hub extends Remote {
+    /** Where a payment is. */
+    enum Status {
+        PENDING,
+        SETTLED
+    }
+
+    /** An order that was accepted. Its amount has left the payer's account. */
+    record Payment(String reference, Iban from, Iban to, Money amount, Status status) {}
+
+    Promise<Money> deposit(Iban account, Money amount);
+
+    Promise<Money> balance(Iban account);
+
+    /**
+     * Takes an order in JSON or XML.
+     *
+     * @param signature the document's HMAC-SHA256, in hex
+     */
+    Promise<Payment> submit(String document, String signature);
+
+    Promise<Payment> approve(String reference);
+}

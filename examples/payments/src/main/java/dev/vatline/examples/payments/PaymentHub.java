@@ -1,0 +1,85 @@
+package dev.vatline.examples.payments;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Refusal;
+import dev.vatline.api.Table;
+import java.security.MessageDigest;
+import org.iban4j.Iban;
+import org.joda.money.CurrencyUnit;
+import org.joda.money.Money;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A hub whose accounts are all in euros. */
+public final class PaymentHub extends Durable<Void> implements Hub {
+    private static final Logger LOG = LoggerFactory.getLogger(PaymentHub.class);
+    private static final Money NOTHING = Money.zero(CurrencyUnit.EUR);
+    private static final Money LARGE = Money.parse("EUR 10000");
+
+    private final String secret;
+    private final Table<Iban, Money> balances = table();
+    private final Table<String, Payment> payments = table();
+
+    /** @param secret what payers sign their orders with */
+    public PaymentHub(String secret) {
+        this.secret = secret;
+    }
+
+    @Override
+    public Promise<Money> deposit(Iban account, Money amount) {
+        requirePositive(amount);
+        return Promise.of(post(account, amount));
+    }
+
+    @Override
+    public Promise<Money> balance(Iban account) {
+        return Promise.of(balances.getOrDefault(account, NOTHING));
+    }
+
+    @Override
+    public Promise<Payment> submit(String document, String signature) {
+        if (!MessageDigest.isEqual(Orders.sign(document, secret).getBytes(UTF_8), signature.getBytes(UTF_8))) {
+            LOG.warn("an order has a wrong signature");
+            throw new Refusal("the signature is wrong");
+        }
+        Payment payment = Orders.read(document);
+        requirePositive(payment.amount());
+        if (payments.get(payment.reference()) != null) {
+            throw new Refusal("the reference " + payment.reference() + " has been used");
+        }
+        post(payment.from(), payment.amount().negated());
+        payments.put(payment.reference(), payment);
+        LOG.info("accepted {} for {}", payment.reference(), payment.amount());
+        return payment.amount().isLessThan(LARGE) ? approve(payment.reference()) : Promise.of(payment);
+    }
+
+    @Override
+    public Promise<Payment> approve(String reference) {
+        Payment payment = payments.get(reference);
+        if (payment == null || payment.status() != Status.PENDING) {
+            throw new Refusal("no payment " + reference + " is pending");
+        }
+        post(payment.to(), payment.amount());
+        Payment settled = new Payment(reference, payment.from(), payment.to(), payment.amount(), Status.SETTLED);
+        payments.put(reference, settled);
+        return Promise.of(settled);
+    }
+
+    private Money post(Iban account, Money change) {
+        Money balance = balances.getOrDefault(account, NOTHING).plus(change);
+        if (balance.isNegative()) {
+            throw new Refusal(account + " has too little money");
+        }
+        balances.put(account, balance);
+        return balance;
+    }
+
+    private static void requirePositive(Money amount) {
+        if (!amount.isPositive()) {
+            throw new Refusal("an amount must be positive");
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.vatline.examples.payments;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Promise;
+import dev.vatline.client.Client;
+import dev.vatline.runtime.logging.LogLine;
+import dev.vatline.simulator.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.iban4j.Iban;
+import org.joda.money.Money;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PaymentHubTest {
+    private static final Path CLASSES = Path.of("target/classes");
+    private static final Iban ANN = Iban.valueOf("DE89370400440532013000");
+    private static final Iban BOB = Iban.valueOf("GB82WEST12345698765432");
+
+    private final World world = World.plan().regions("east").start();
+    private final Client client = world.client("east");
+    private Hub hub;
+
+    @BeforeEach
+    void deploy() {
+        world.deploy("payments", CLASSES);
+        hub = client.create("hub", Hub.class, Blueprint.of(PaymentHub.class, "secret").fromProgram("payments"));
+        hub.deposit(ANN, Money.parse("EUR 50000"));
+    }
+
+    @Test
+    void paymentsRunOnceThroughAnUpgradeAPowerCutAndARollback(@TempDir Path next) throws IOException {
+        try (Stream<Path> files = Files.walk(CLASSES)) {
+            for (Path file : files.skip(1).toList()) {
+                Files.copy(file, next.resolve(CLASSES.relativize(file)));
+            }
+        }
+        Files.writeString(next.resolve("version.txt"), "2");
+        client.await(submit("<order reference='large' from='%s' to='%s'>EUR 20000</order>".formatted(ANN, BOB)));
+
+        List<Promise<Hub.Payment>> paid = IntStream.range(0, 20).mapToObj(this::pay).toList();
+        assertThat(world.upgrade("payments", next).version()).isEqualTo(2);
+        Promise<Hub.Payment> approved = hub.approve("large");
+        world.losePower();
+        world.heal();
+        assertThat(client.await(approved).status()).isEqualTo(Hub.Status.SETTLED);
+        assertThat(world.rollBack("payments").version()).isEqualTo(1);
+
+        paid.forEach(payment -> assertThat(client.await(payment).amount()).isEqualTo(Money.parse("EUR 1.25")));
+        assertThat(client.await(hub.balance(BOB))).isEqualTo(Money.parse("EUR 20025"));
+        assertThat(world.logs()).extracting(LogLine::message).contains("accepted large for EUR 20000.00");
+    }
+
+    @Test
+    void theLogHasAFailuresCausesAndLimitsEachVat() {
+        assertThatThrownBy(() -> client.await(submit("{\"reference\": "))).hasMessageContaining("(Orders.java:");
+        LogLine failure = world.logs().getLast();
+        assertThat(failure.isUndone()).isTrue();
+        assertThat(failure.stack()).contains("Caused by: com.fasterxml.jackson.core", "PaymentHub.submit");
+
+        IntStream.range(0, 300).mapToObj(this::pay).toList().forEach(client::await);
+
+        assertThat(world.logs()).hasSizeBetween(100, 202).extracting(LogLine::vat).containsOnly("hub");
+        assertThat(world.logs()).anyMatch(line -> line.message().startsWith("too many lines"));
+    }
+
+    private Promise<Hub.Payment> pay(int number) {
+        return submit("""
+                {"reference": "p%d", "from": "%s", "to": "%s", "amount": "EUR 1.25"}
+                """.formatted(number, ANN.toFormattedString(), BOB));
+    }
+
+    private Promise<Hub.Payment> submit(String order) {
+        return hub.submit(order, Orders.sign(order, "secret"));
+    }
+}

@@ -1,0 +1,38 @@
+package dev.vatline.simulator;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/** Reads a program for a test, which runs before its own jar is built. */
+final class ProgramJars {
+    private ProgramJars() {}
+
+    /** A jar as it is, or a folder of classes and resources as a jar whose bytes depend only on their names and contents. */
+    static byte[] read(Path jarOrFolder) {
+        try {
+            return Files.isDirectory(jarOrFolder) ? pack(jarOrFolder) : Files.readAllBytes(jarOrFolder);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private static byte[] pack(Path folder) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (ZipOutputStream jar = new ZipOutputStream(bytes);
+                Stream<Path> files = Files.walk(folder)) {
+            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+                ZipEntry entry = new ZipEntry(folder.relativize(file).toString());
+                entry.setTime(0);
+                jar.putNextEntry(entry);
+                Files.copy(file, jar);
+            }
+        }
+        return bytes.toByteArray();
+    }
+}
