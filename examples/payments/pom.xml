@@ -66,6 +66,7 @@
               <stripVersion>true</stripVersion>
               <prependGroupId>true</prependGroupId>
               <overWriteReleases>true</overWriteReleases>
+              <silent>true</silent>
               <outputDirectory>${project.build.outputDirectory}/META-INF/lib</outputDirectory>
             </configuration>
           </execution>

@@ -13,16 +13,9 @@ import dev.vatline.examples.settlement.Account.Position;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
 import dev.vatline.simulator.World;
-import dev.vatline.values.directory.FrontDesk;
-import java.io.ByteArrayOutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
-import java.util.Optional;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The other tests take the programs from the class path. Deployed, they must also pass the isolation checks. */

@@ -1,10 +1,10 @@
 package dev.vatline.runtime;
 
-import dev.vatline.runtime.logging.VatLog;
-import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.runtime.host.KernelPrograms;
+import dev.vatline.runtime.logging.TurnLog;
+import dev.vatline.runtime.logging.VatLog;
 import dev.vatline.runtime.program.GuardedDelivery;
 import dev.vatline.runtime.program.HostSettings;
 import dev.vatline.runtime.program.ProgramCache;

@@ -1,6 +1,5 @@
 package dev.vatline.simulator;
 
-import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Waiter;
 import dev.vatline.kernel.Census;
@@ -15,6 +14,7 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Peer;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.simulator.machine.Costs;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork;

@@ -1,9 +1,5 @@
 package dev.vatline.simulator;
 
-import dev.vatline.runtime.logging.VatLog;
-import dev.vatline.runtime.logging.LogLine;
-import java.util.Comparator;
-import java.util.ArrayList;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.node.Machine;
 import dev.vatline.node.Node;
@@ -13,9 +9,13 @@ import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
 import dev.vatline.runtime.Topology;
 import dev.vatline.runtime.VatRuntime;
+import dev.vatline.runtime.logging.LogLine;
+import dev.vatline.runtime.logging.VatLog;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.machine.SimulatedProcess;
 import dev.vatline.simulator.network.Host;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -115,6 +115,7 @@ public final class ConvertedShape implements Shape {
         return type.getSimpleName();
     }
 
+    @SuppressWarnings("rawtypes") // A class literal has no type arguments.
     private static Optional<ConvertedShape> find(Class<?> type) {
         try {
             List<ConvertedShape> found = ServiceLoader.load(Conversion.class, type.getClassLoader()).stream()

@@ -179,7 +179,9 @@ public final class Shapes {
         } else if (type.isInterface() && type.isSealed()) {
             return SealedShape.of(type, bind(type, arguments));
         }
-        return ConvertedShape.covering(type).filter(shape -> shape.type() == type).orElseThrow(() -> notAValue(type));
+        return ConvertedShape.covering(type)
+                .filter(shape -> shape.type() == type)
+                .orElseThrow(() -> notAValue(type));
     }
 
     static Map<Type, Shape> bind(Class<?> type, List<Shape> arguments) {

@@ -1,6 +1,5 @@
 package dev.vatline.cli.programs;
 
-import java.util.Map;
 import dev.vatline.client.Client;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.directory.FrontDesk;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

@@ -37,8 +37,10 @@ class SamplesTest {
     @BeforeAll
     static void readSources() throws IOException {
         sources = new ArrayList<>();
-        try (Stream<Path> modules = Stream.concat(Files.list(Page.REPOSITORY), Files.list(Page.REPOSITORY.resolve("examples")))) {
-            for (Path folder : modules.map(module -> module.resolve("src"))
+        try (Stream<Path> modules = Files.list(Page.REPOSITORY);
+                Stream<Path> examples = Files.list(Page.REPOSITORY.resolve("examples"))) {
+            for (Path folder : Stream.concat(modules, examples)
+                    .map(module -> module.resolve("src"))
                     .filter(Files::isDirectory)
                     .toList()) {
                 for (Path file : find(folder, ".*\\.java(\\.txt)?")) {

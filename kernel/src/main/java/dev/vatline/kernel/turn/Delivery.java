@@ -1,10 +1,10 @@
 package dev.vatline.kernel.turn;
 
-import dev.vatline.wire.Trace;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

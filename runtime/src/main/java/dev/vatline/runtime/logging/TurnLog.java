@@ -1,11 +1,11 @@
 package dev.vatline.runtime.logging;
 
-import dev.vatline.wire.Trace;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.values.Outcomes;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +70,8 @@ public final class TurnLog {
         try {
             Turn turn = programs.run(running);
             for (int i = 0; i < lines.size(); i++) {
-                destination.add(turn.outcome() instanceof Outcome.Failure ? lines.get(i).undone() : lines.get(i));
+                destination.add(
+                        turn.outcome() instanceof Outcome.Failure ? lines.get(i).undone() : lines.get(i));
             }
             return turn;
         } finally {
@@ -82,10 +83,11 @@ public final class TurnLog {
     }
 
     private void add(Delivery turn, Level level, String logger, String message, String stack) {
+        Trace trace = turn.trace();
         lines.add(new LogLine(
                 turn.timeMillis(),
                 turn.vatName(),
-                turn.trace() instanceof Trace trace ? "%016x%016x".formatted(trace.traceHigh(), trace.traceLow()) : "",
+                trace != null ? "%016x%016x".formatted(trace.traceHigh(), trace.traceLow()) : "",
                 level,
                 Outcomes.shorten(logger, LOGGER_CHARS),
                 Outcomes.shorten(String.valueOf(message), MESSAGE_CHARS),

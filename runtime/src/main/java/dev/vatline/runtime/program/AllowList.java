@@ -25,7 +25,8 @@ final class AllowList {
                     Appendable AutoCloseable Boolean Byte CharSequence Character Class Cloneable Comparable Double Enum
                     Float Integer Iterable Long Math Number Object Record Runnable Short StrictMath String StringBuffer
                     StringBuilder System System$Logger System$Logger$Level Throwable Void
-                    """), words("java/util/", """
+                    """),
+            words("java/util/", """
                     AbstractMap AbstractMap$SimpleEntry AbstractMap$SimpleImmutableEntry ArrayDeque ArrayList Arrays
                     Base64 Base64$Decoder Base64$Encoder BitSet Collection Collections Comparator Currency Deque
                     DoubleSummaryStatistics EnumMap EnumSet HashMap HashSet HexFormat IntSummaryStatistics Iterator
@@ -37,12 +38,14 @@ final class AllowList {
                     StringJoiner TreeMap TreeSet UUID concurrent/atomic/AtomicBoolean concurrent/atomic/AtomicInteger
                     concurrent/atomic/AtomicLong concurrent/atomic/AtomicReference concurrent/ThreadLocalRandom
                     concurrent/Callable concurrent/TimeUnit random/RandomGenerator zip/CRC32 zip/CRC32C zip/Checksum
-                    """), words("java/util/stream/", """
+                    """),
+            words("java/util/stream/", """
                     BaseStream Collector Collector$Characteristics Collectors DoubleStream DoubleStream$Builder
                     DoubleStream$DoubleMapMultiConsumer Gatherer Gatherer$Downstream Gatherer$Integrator
                     Gatherer$Integrator$Greedy Gatherers IntStream IntStream$Builder IntStream$IntMapMultiConsumer
                     LongStream LongStream$Builder LongStream$LongMapMultiConsumer Stream Stream$Builder StreamSupport
-                    """), words("java/", """
+                    """),
+            words("java/", """
                     io/Closeable io/IOException io/Serializable io/UncheckedIOException io/UnsupportedEncodingException
                     text/DecimalFormat text/DecimalFormatSymbols text/Normalizer text/Normalizer$Form text/NumberFormat
                     text/ParseException time/zone/ZoneOffsetTransition time/zone/ZoneRules lang/invoke/SerializedLambda nio/CharBuffer
@@ -54,14 +57,16 @@ final class AllowList {
                     security/KeyFactory security/KeyPair security/PrivateKey security/PublicKey security/SecureRandom
                     security/Signature security/SignatureException security/cert/Certificate
                     security/cert/CertificateException security/cert/CertificateFactory security/cert/X509Certificate
-                    """), words("javax/", """
+                    """),
+            words("javax/", """
                     crypto/AEADBadTagException crypto/BadPaddingException crypto/Cipher crypto/IllegalBlockSizeException
                     crypto/Mac crypto/NoSuchPaddingException crypto/SecretKey xml/XMLConstants xml/parsers/DocumentBuilder
                     xml/parsers/DocumentBuilderFactory xml/parsers/ParserConfigurationException xml/parsers/SAXParser
                     xml/parsers/SAXParserFactory xml/stream/Location xml/stream/XMLEventReader xml/stream/XMLInputFactory
                     xml/stream/XMLStreamConstants xml/stream/XMLStreamException xml/stream/XMLStreamReader xml/xpath/XPath
                     xml/xpath/XPathConstants xml/xpath/XPathExpression xml/xpath/XPathExpressionException xml/xpath/XPathFactory
-                    """), words("org/", """
+                    """),
+            words("org/", """
                     slf4j/Logger slf4j/LoggerFactory slf4j/MDC slf4j/Marker slf4j/MarkerFactory slf4j/event/Level
                     slf4j/spi/LoggingEventBuilder w3c/dom/Attr w3c/dom/CDATASection w3c/dom/CharacterData w3c/dom/Comment
                     w3c/dom/DOMException w3c/dom/Document w3c/dom/Element w3c/dom/NamedNodeMap w3c/dom/Node w3c/dom/NodeList
@@ -72,7 +77,9 @@ final class AllowList {
 
     /** Classes of which only these members are allowed. */
     private static final Map<String, Set<String>> ONLY = Map.ofEntries(
-            Map.entry("java/lang/System", words("", "arraycopy currentTimeMillis getLogger identityHashCode lineSeparator nanoTime")),
+            Map.entry(
+                    "java/lang/System",
+                    words("", "arraycopy currentTimeMillis getLogger identityHashCode lineSeparator nanoTime")),
             Map.entry("org/slf4j/LoggerFactory", words("", "getLogger")),
             Map.entry("org/slf4j/MDC", words("", "clear get put remove")),
             Map.entry("java/lang/Class", words("", """
@@ -93,7 +100,8 @@ final class AllowList {
                     DAYS HOURS MICROSECONDS MILLISECONDS MINUTES NANOSECONDS SECONDS convert ordinal toChronoUnit toDays
                     toHours toMicros toMillis toMinutes toNanos toSeconds values
                     """)),
-            Map.entry("java/util/random/RandomGenerator",
+            Map.entry(
+                    "java/util/random/RandomGenerator",
                     words("", "doubles ints longs nextBoolean nextBytes nextDouble nextGaussian nextInt nextLong")));
 
     /** Members that are refused in every class that has them, with the reason. */
@@ -188,8 +196,8 @@ final class AllowList {
 
     static boolean allowsImplementing(String name) {
         return INTERFACES.contains(name)
- || name.equals("org/xml/sax/ErrorHandler")
- || name.equals("javax/xml/namespace/NamespaceContext")
+                || name.equals("org/xml/sax/ErrorHandler")
+                || name.equals("javax/xml/namespace/NamespaceContext")
                 || packageOf(name).equals("java/util/function")
                 || packageOf(name).equals("dev/vatline/api");
     }

@@ -49,10 +49,15 @@ final class Confinement {
 
     ClassModel confine(ClassModel model, ClassFile files) {
         for (PoolEntry entry : model.constantPool()) {
-            if (entry instanceof MemberRefEntry member
-                    && jar.ownerOutside(member) instanceof String owner
-                    && !isFree(owner, member.name().stringValue(), member.type().stringValue())) {
-                owners.put(member, owner);
+            if (entry instanceof MemberRefEntry member) {
+                String owner = jar.ownerOutside(member);
+                if (owner != null
+                        && !isFree(
+                                owner,
+                                member.name().stringValue(),
+                                member.type().stringValue())) {
+                    owners.put(member, owner);
+                }
             }
         }
         if (owners.isEmpty() && model.methods().stream().noneMatch(Confinement::isFinalizer)) {

@@ -1,11 +1,9 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.logging.Loggers;
-import org.slf4j.Marker;
-import javax.xml.namespace.QName;
-import java.security.Key;
-import java.lang.reflect.Method;
 import java.lang.reflect.Array;
+import java.lang.reflect.Method;
+import java.security.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -20,7 +18,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import javax.xml.namespace.QName;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Marker;
 
 /** Judges whether one of the JDK's values can change. A declared type such as {@code List} does not say. */
 final class Constancy {
@@ -208,10 +208,10 @@ final class Constancy {
         return !loader.owns(type)
                 && (IMMUTABLE.contains(type.getName())
                         || value instanceof Enum
- || value instanceof Key
- || value instanceof QName
- || value instanceof Marker
- || Loggers.isLogger(value)
+                        || value instanceof Key
+                        || value instanceof QName
+                        || value instanceof Marker
+                        || Loggers.isLogger(value)
                         || value instanceof java.nio.charset.Charset
                         || (type.getPackageName().equals("java.time")
                                 && !(value instanceof Throwable)

@@ -1,11 +1,11 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.wire.Trace;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Turn;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import dev.vatline.wire.Value;
 import java.util.List;
 import java.util.function.Supplier;

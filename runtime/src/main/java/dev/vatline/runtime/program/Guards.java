@@ -63,6 +63,7 @@ public final class Guards {
         return method.startsWith("find") && !method.equals("findClass") ? new Guard("find", List.of(1, 2, 3)) : null;
     }
 
+    @SuppressWarnings("DoNotCallSuggester")
     public static void refuse(String message) {
         throw new NotAllowed(message);
     }
@@ -81,7 +82,9 @@ public final class Guards {
             find(
                     owner,
                     name,
-                    member instanceof Executable code ? MethodType.methodType(void.class, code.getParameterTypes()) : "");
+                    member instanceof Executable code
+                            ? MethodType.methodType(void.class, code.getParameterTypes())
+                            : "");
         }
     }
 
@@ -104,7 +107,8 @@ public final class Guards {
 
     public static void open(Object address) {
         if (!((URL) address).getProtocol().equals(LibraryLoader.PROTOCOL)) {
-            refuse("opening " + address + " is not allowed: a library can read only the resources in its program's jar");
+            refuse("opening " + address
+                    + " is not allowed: a library can read only the resources in its program's jar");
         }
     }
 

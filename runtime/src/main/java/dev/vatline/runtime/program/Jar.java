@@ -1,7 +1,5 @@
 package dev.vatline.runtime.program;
 
-import java.util.Objects;
-import java.nio.charset.StandardCharsets;
 import dev.vatline.api.Conversion;
 import dev.vatline.api.Durable;
 import java.io.ByteArrayInputStream;
@@ -11,6 +9,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.classfile.constantpool.Utf8Entry;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
@@ -18,6 +17,7 @@ import java.util.Deque;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -74,7 +74,8 @@ public final class Jar {
         for (byte[] list : libraries.resources(CONVERSIONS)) {
             new String(list, StandardCharsets.UTF_8)
                     .lines()
-                    .forEach(line -> pending.add(line.replaceFirst("#.*", "").strip().replace('.', '/')));
+                    .forEach(line ->
+                            pending.add(line.replaceFirst("#.*", "").strip().replace('.', '/')));
         }
         while (!pending.isEmpty()) {
             String name = pending.remove();
@@ -102,7 +103,10 @@ public final class Jar {
         String level = name;
         for (int depth = 0; depth < MAX_HIERARCHY_DEPTH && (all.containsKey(level) || libraries.has(level)); depth++) {
             ClassModel model = all.containsKey(level) ? all.get(level) : libraries.model(level);
-            level = Objects.requireNonNull(model).superclass().map(ClassEntry::asInternalName).orElse("");
+            level = Objects.requireNonNull(model)
+                    .superclass()
+                    .map(ClassEntry::asInternalName)
+                    .orElse("");
         }
         return level.equals(DURABLE);
     }

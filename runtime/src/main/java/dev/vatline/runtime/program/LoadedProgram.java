@@ -1,8 +1,8 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.runtime.vat.Code;
 import dev.vatline.api.Durable;
 import dev.vatline.api.spi.CurrentTurn;
+import dev.vatline.runtime.vat.Code;
 import dev.vatline.runtime.vat.ObjectType;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;

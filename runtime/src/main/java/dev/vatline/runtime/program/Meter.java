@@ -1,13 +1,13 @@
 package dev.vatline.runtime.program;
 
-import java.util.function.Supplier;
-import java.util.function.Predicate;
-import java.util.Arrays;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,8 +102,8 @@ public final class Meter {
         untilCheck = STEPS_BETWEEN_CHECKS;
         depth = 0;
         if (excusedNanos != 0) {
- excusedNanos = 0;
- }
+            excusedNanos = 0;
+        }
         aborted = null;
         budget = isHurried ? allowed.withTime(HURRIED_PROCESSOR_TIME) : allowed;
         allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes();

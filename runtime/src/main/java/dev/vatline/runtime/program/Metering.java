@@ -9,7 +9,6 @@ import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
-import org.jspecify.annotations.Nullable;
 import dev.vatline.runtime.bytecode.Initializers;
 import java.lang.classfile.*;
 import java.lang.classfile.attribute.CodeAttribute;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites one method to call the {@link Meter}: on entry and return, before each backward jump, in each exception
@@ -54,7 +54,8 @@ final class Metering implements CodeTransform {
     }
 
     /** @param confinement null for class-path code */
-    static byte[] rewrite(ClassModel model, ClassHierarchyResolver hierarchy, boolean canLock, @Nullable Confinement confinement) {
+    static byte[] rewrite(
+            ClassModel model, ClassHierarchyResolver hierarchy, boolean canLock, @Nullable Confinement confinement) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
         ClassModel expanded = MethodReferences.expand(Initializers.addTo(model, files), files);
         ClassModel confined = confinement == null ? expanded : confinement.confine(expanded, files);

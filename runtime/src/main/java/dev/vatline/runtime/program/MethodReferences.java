@@ -1,6 +1,5 @@
 package dev.vatline.runtime.program;
 
-import java.util.regex.Pattern;
 import java.lang.classfile.*;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassElement;
@@ -24,6 +23,7 @@ import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -104,7 +104,8 @@ final class Rewriter {
 
     private @Nullable Outline outlineOf(String internalName) {
         return outlines.computeIfAbsent(
-                internalName, name -> libraries.has(name) ? Outline.of(Objects.requireNonNull(libraries.model(name))) : null);
+                internalName,
+                name -> libraries.has(name) ? Outline.of(Objects.requireNonNull(libraries.model(name))) : null);
     }
 
     private @Nullable ClassHierarchyInfo infoOf(ClassDesc type) {

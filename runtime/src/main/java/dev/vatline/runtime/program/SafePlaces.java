@@ -77,8 +77,8 @@ final class SafePlaces {
         int nested = type.indexOf('$');
         String outer = nested < 0 ? type : type.substring(0, nested);
         return PLAIN_CLASSES.contains(outer)
- || outer.startsWith("com.sun.org.apache.")
- || outer.startsWith("com.sun.xml.internal.stream.")
+                || outer.startsWith("com.sun.org.apache.")
+                || outer.startsWith("com.sun.xml.internal.stream.")
                 || (PLAIN_PACKAGES.contains(packageOf(type)) && !SHARING_CLASSES.contains(outer));
     }
 

@@ -1,10 +1,10 @@
 package dev.vatline.runtime.program;
 
-import dev.vatline.values.ConvertedShape;
 import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
 import dev.vatline.runtime.vat.ObjectType;
+import dev.vatline.values.ConvertedShape;
 import dev.vatline.values.EnumShape;
 import dev.vatline.values.ItemsShape;
 import dev.vatline.values.MapShape;

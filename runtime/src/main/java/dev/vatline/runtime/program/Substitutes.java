@@ -184,7 +184,8 @@ public final class Substitutes {
     private static Map<String, Map<String, String>> index() {
         Map<String, Map<String, String>> names = new HashMap<>();
         for (Method method : Substitutes.class.getMethods()) {
-            if (method.getAnnotation(InPlaceOf.class) instanceof InPlaceOf original) {
+            InPlaceOf original = method.getAnnotation(InPlaceOf.class);
+            if (original != null) {
                 String descriptor = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                         .descriptorString();
                 for (String name : original.methods()) {

@@ -1,8 +1,8 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.values.ConvertedShape;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Encoder;
+import dev.vatline.values.ConvertedShape;
 import dev.vatline.values.EnumShape;
 import dev.vatline.values.RecordShape;
 import dev.vatline.values.References;

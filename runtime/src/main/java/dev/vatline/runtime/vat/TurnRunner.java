@@ -1,6 +1,5 @@
 package dev.vatline.runtime.vat;
 
-import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Refusal;
@@ -10,6 +9,7 @@ import dev.vatline.api.spi.Ready;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.values.Handle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
@@ -266,7 +266,7 @@ public final class TurnRunner {
         for (int i = 0; i + 1 < frames.length; i++) {
             String name = frames[i].getClassName();
             boolean isOurs = frames[i].getModuleName() != null
- || LIBRARY_LOADER.equals(frames[i].getClassLoaderName())
+                    || LIBRARY_LOADER.equals(frames[i].getClassLoaderName())
                     || name.startsWith("dev.vatline.runtime.")
                     || name.startsWith("dev.vatline.values.")
                     || name.startsWith("dev.vatline.api.");

@@ -63,7 +63,8 @@ public final class TurnScope implements Scope {
     /** A library's static field can keep a reference or a table past its turn. It must not work in another. */
     public Delivery delivery() {
         if (isOver) {
-            throw new IllegalStateException("a reference or a table was kept outside saved state, and is from another turn");
+            throw new IllegalStateException(
+                    "a reference or a table was kept outside saved state, and is from another turn");
         }
         return delivery;
     }

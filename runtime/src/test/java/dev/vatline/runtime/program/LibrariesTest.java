@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.vatline.values.directory.HostDirectory;
-import dev.vatline.runtime.vat.TurnScope;
-import dev.vatline.runtime.vat.TurnRunner;
 import dev.vatline.runtime.Bench;
 import dev.vatline.runtime.Jars;
+import dev.vatline.runtime.vat.TurnRunner;
+import dev.vatline.runtime.vat.TurnScope;
+import dev.vatline.values.directory.HostDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,12 +51,16 @@ class LibrariesTest {
 
     @Test
     void guavaHasCollectionsCachesAndHashes() {
-        assertThat(run(GUAVA, "com.google.common.collect.* com.google.common.cache.* com.google.common.hash.*", """
+        assertThat(run(
+                        GUAVA,
+                        "com.google.common.collect.* com.google.common.cache.* com.google.common.hash.*",
+                        """
                         Multimap<Integer, String> byLength = Multimaps.index(NAMES, String::length);
                         result = byLength + " " + SQUARES.getUnchecked(7) + " " + Range.closed(1, 5).contains(3) + " "
                             + Hashing.sha256().hashUnencodedChars("a").toString().length() + " "
                             + NAMES.stream().sorted(Ordering.natural().reversed()).collect(ImmutableSet.toImmutableSet());
-                        """, """
+                        """,
+                        """
                         static final ImmutableList<String> NAMES = ImmutableList.of("ann", "bob", "cleo");
                         static final LoadingCache<Integer, Integer> SQUARES =
                             CacheBuilder.newBuilder().maximumSize(10).recordStats().build(CacheLoader.from(n -> n * n));
@@ -66,10 +70,14 @@ class LibrariesTest {
 
     @Test
     void commonsLangCanReflectOnTheProgram() {
-        assertThat(run(LANG, "org.apache.commons.lang3.* org.apache.commons.lang3.builder.*", """
+        assertThat(run(
+                        LANG,
+                        "org.apache.commons.lang3.* org.apache.commons.lang3.builder.*",
+                        """
                         result = StringUtils.leftPad("7", 3, '0') + SystemUtils.isJavaVersionAtLeast(JavaVersion.JAVA_17)
                             + ToStringBuilder.reflectionToString(new Point(), ToStringStyle.JSON_STYLE);
-                        """, "static class Point { private int x = 1; }"))
+                        """,
+                        "static class Point { private int x = 1; }"))
                 .isEqualTo("007true{\"x\":1}");
     }
 
@@ -92,11 +100,15 @@ class LibrariesTest {
 
     @Test
     void convertedTypesAreSavedInFieldsRowsAndKeys() {
-        Bench bench = bench(MONEY, "org.joda.money.* org.iban4j.*", """
+        Bench bench = bench(
+                MONEY,
+                "org.joda.money.* org.iban4j.*",
+                """
                 total = total.plus(Money.parse(count < 3 ? "EUR 1.25" : "EUR -9"));
                 paid.put(Iban.valueOf("DE89370400440532013000"), total);
                 result = List.of(total, paid.read(paid.all(), 9).rows().getFirst().key().getBankCode());
-                """, "Money total = Money.zero(CurrencyUnit.EUR); final Table<Iban, Money> paid = table();" + CONVERSIONS);
+                """,
+                "Money total = Money.zero(CurrencyUnit.EUR); final Table<Iban, Money> paid = table();" + CONVERSIONS);
         long app = bench.create("app.App");
         bench.ask(app, "run");
 
@@ -112,7 +124,10 @@ class LibrariesTest {
 
     @Test
     void theJdkSignsAndVerifies() {
-        assertThat(run(List.of(), "javax.crypto.* javax.crypto.spec.* java.security.* java.security.spec.*", """
+        assertThat(run(
+                        List.of(),
+                        "javax.crypto.* javax.crypto.spec.* java.security.* java.security.spec.*",
+                        """
                         Mac mac = Mac.getInstance("HmacSHA256"); mac.init(KEY);
                         byte[] digest = mac.doFinal("what do ya want for nothing?".getBytes());
                         Signature signer = Signature.getInstance("Ed25519");
@@ -123,7 +138,8 @@ class LibrariesTest {
                             "302a300506032b65700321003b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29"))));
                         signer.update(digest);
                         result = HexFormat.of().formatHex(digest, 0, 4) + signer.verify(signature);
-                        """, "static final SecretKeySpec KEY = new SecretKeySpec(\"Jefe\".getBytes(), \"HmacSHA256\");"))
+                        """,
+                        "static final SecretKeySpec KEY = new SecretKeySpec(\"Jefe\".getBytes(), \"HmacSHA256\");"))
                 .isEqualTo("5bdcc146true");
     }
 
@@ -212,18 +228,19 @@ class LibrariesTest {
                   %s
                 }
                 """.formatted(
-                imports.replaceAll("\\S+", "import $0;"),
-                members.contains("other()") ? "Promise<String> other();" : "",
-                body,
-                members)));
+                        imports.replaceAll("\\S+", "import $0;"),
+                        members.contains("other()") ? "Promise<String> other();" : "",
+                        body,
+                        members)));
         if (members.contains("Conversion")) {
-            files.put("META-INF/services/dev.vatline.api.Conversion", "app.App$Moneys\r\napp.App$Ibans # \n".getBytes(UTF_8));
+            files.put(
+                    "META-INF/services/dev.vatline.api.Conversion",
+                    "app.App$Moneys\r\napp.App$Ibans # \n".getBytes(UTF_8));
         }
         libraries.forEach(type -> files.put("META-INF/lib/" + type.getName() + ".jar", jarOf(type)));
         LoadedProgram program = LoadedProgram.load(Jars.zip(files));
-        return new Bench(delivery -> new TurnRunner(
-                        new TurnScope(delivery), program)
-                .run(scope -> new HostDirectory(scope, 0, "app")));
+        return new Bench(delivery ->
+                new TurnRunner(new TurnScope(delivery), program).run(scope -> new HostDirectory(scope, 0, "app")));
     }
 
     private static byte[] jarOf(Class<?> type) {

@@ -32,7 +32,8 @@ class PaymentHubTest {
     @BeforeEach
     void deploy() {
         world.deploy("payments", CLASSES);
-        hub = client.create("hub", Hub.class, Blueprint.of(PaymentHub.class, "secret").fromProgram("payments"));
+        hub = client.create(
+                "hub", Hub.class, Blueprint.of(PaymentHub.class, "secret").fromProgram("payments"));
         hub.deposit(ANN, Money.parse("EUR 50000"));
     }
 
@@ -46,7 +47,8 @@ class PaymentHubTest {
         Files.writeString(next.resolve("version.txt"), "2");
         client.await(submit("<order reference='large' from='%s' to='%s'>EUR 20000</order>".formatted(ANN, BOB)));
 
-        List<Promise<Hub.Payment>> paid = IntStream.range(0, 20).mapToObj(this::pay).toList();
+        List<Promise<Hub.Payment>> paid =
+                IntStream.range(0, 20).mapToObj(this::pay).toList();
         assertThat(world.upgrade("payments", next).version()).isEqualTo(2);
         Promise<Hub.Payment> approved = hub.approve("large");
         world.losePower();
@@ -68,7 +70,10 @@ class PaymentHubTest {
 
         IntStream.range(0, 300).mapToObj(this::pay).toList().forEach(client::await);
 
-        assertThat(world.logs()).hasSizeBetween(100, 202).extracting(LogLine::vat).containsOnly("hub");
+        assertThat(world.logs())
+                .hasSizeBetween(100, 202)
+                .extracting(LogLine::vat)
+                .containsOnly("hub");
         assertThat(world.logs()).anyMatch(line -> line.message().startsWith("too many lines"));
     }
 
