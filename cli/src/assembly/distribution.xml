@@ -32,7 +32,10 @@
       <directoryMode>0755</directoryMode>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>examples/src/main/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -25,6 +25,10 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "The clock of {{ $labels.instance }} disagrees with the others. Run vatline status." }
+      - alert: VatlineCertificateExpiring
+        expr: vatline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days. Renew it, and restart the node." }
       - alert: VatlineConnectionOverloaded
         expr: vatline_overloaded_connections > 0
         for: 5m

@@ -18,5 +18,34 @@ test("its console says what is wrong", async (t) => {
   await page.getByText("7 of 9 nodes up, 6 of 9 kernels serving").waitFor();
   await page.getByText("asia-1 does not answer").waitFor();
   await page.getByTitle("asia-3: troubled").waitFor();
+  await page.getByText("Calls to the vats of 3 kernels wait").waitFor();
+  await page.getByText("Nothing is known of the backlogs in 3 kernels").waitFor();
   await photograph(page, "console-outage");
+});
+
+test("a trace says which nodes it lacks", async (t) => {
+  const page = await openConsole(t, `${webs[0]}/console/#0af7651916cd43dd8448eb211c80319c`);
+  await signIn(page);
+  await page.getByText("silent or have restarted since: asia-1, asia-2.").waitFor();
+  await page.locator(".summary").getByText("At least").waitFor();
+});
+
+test("it finds a stuck promise, and says why it waits", async (t) => {
+  const page = await openConsole(t);
+  await signIn(page);
+  await page.getByText("6 of 9 kernels serving").waitFor();
+  await until(async () => {
+    await page.getByRole("button", { name: "Find the oldest promises" }).click();
+    await page.getByText("Kernels that did not answer: 6, 7, 8.").waitFor();
+    return (await page.locator("#waiting td button").count()) > 0;
+  });
+  await page.locator("#waiting td button").first().click();
+  await page
+    .locator("#explanation")
+    .getByText(/is waiting:.*kernel 6/s)
+    .waitFor();
+  await page.getByLabel("Promise to explain").fill("<b>");
+  await page.getByLabel("Promise to explain").press("Enter");
+  await page.locator("#explanation .note").getByText("<b>").waitFor();
+  await photograph(page, "console-waiting");
 });

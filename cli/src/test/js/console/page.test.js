@@ -45,6 +45,10 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
 
   await page.getByRole("button", { name: "Trace the next requests" }).click();
   await page.locator("#traces option").nth(9).waitFor({ state: "attached" });
+  await page
+    .locator("#traces option", { hasText: /^boston\.via · [0-9.]+ m?s/ })
+    .first()
+    .waitFor({ state: "attached" });
   await page.getByLabel("Recent traces").selectOption({ index: 1 });
   await page.locator(".timeline").waitFor();
 
@@ -53,6 +57,10 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
   await page.getByLabel("Trace id").press("Enter");
   await page.getByText(`Spans of trace ${TRACE}`).waitFor();
   assert.equal(await page.locator(".timeline title", { hasText: /^[a-z]+ (via|referrals): ran/ }).count(), 10);
+  assert.equal(
+    await page.locator(".timeline .label").count(),
+    await page.locator(".timeline .span:has(title)").count(),
+  );
   await page.getByLabel("Trace id").blur();
   await photograph(page, "console");
   const floorMillis = Number.parseFloat(String(await page.locator(".summary .good").textContent()));
@@ -81,6 +89,32 @@ test("a caller's words stay text", async (t) => {
   await page.getByText("No node has a span of that trace").waitFor();
 });
 
+test("it says at once when its own node hangs, and where else to go", async (t) => {
+  const page = await openConsole(t);
+  await signIn(page);
+  await page.getByText("9 of 9 nodes up").waitFor();
+  await page.route("**/*", () => {});
+  await page.getByText("This node does not answer").waitFor();
+  await page.getByText("9 of 9 nodes up").waitFor({ state: "hidden" });
+  const link = await page.getByRole("link", { name: "us-1" }).getAttribute("href");
+  assert.equal(new URL(String(link), webs[0]).port, new URL(webs[3]).port);
+
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.getByText("9 of 9 nodes up").waitFor();
+});
+
+test("a token that cannot be checked leaves the form in place", async (t) => {
+  const page = await openConsole(t);
+  await page.route("**/api/overview", (route) =>
+    route.fulfill({ status: 503, json: { error: { message: "no leader" } } }),
+  );
+  await signIn(page, "mistyped");
+  await page.getByRole("alert").getByText("no leader").waitFor();
+  await page.unrouteAll();
+  await signIn(page);
+  await page.getByText("9 of 9 nodes up").waitFor();
+});
+
 test("it stays usable at 600 nodes", async (t) => {
   const readings = JSON.parse(readFileSync("../../../target/made-up-cluster.json", "utf8"));
   assert.ok(JSON.stringify(readings[0]).length < 400_000);
@@ -91,6 +125,9 @@ test("it stays usable at 600 nodes", async (t) => {
   await signIn(page);
   await page.getByText("598 of 600 nodes up").waitFor();
   await page.locator(".tile", { hasText: "Turns a second179,192" }).waitFor();
+  const median = await page.locator(".tile", { hasText: "Commit, median" }).locator("strong").textContent();
+  assert.ok(Math.abs(Number.parseFloat(String(median)) / 82 - 1) <= 0.05, `commits of 82 ms show as ${median}`);
+  await page.locator("#backlogs").getByText("paced, not moving").first().waitFor();
   const names = () => page.locator("#nodes td:first-child").allTextContents();
 
   assert.deepEqual((await names()).slice(0, 2), ["eu-78", "asia-32"]);

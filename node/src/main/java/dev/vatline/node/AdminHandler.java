@@ -68,6 +68,8 @@ final class AdminHandler {
                 spans(request, tracer -> tracer.requests(AdminReply.Spans.MAX_REQUESTS), reply);
             case AdminRequest.ReadTrace read ->
                 spans(request, tracer -> tracer.spansOf(read.trace(), AdminReply.Spans.MAX_OF_TRACE), reply);
+            case AdminRequest.OutlineTraces outline ->
+                spans(request, tracer -> tracer.outlines(outline.traces()), reply);
             case AdminRequest.Sample _ -> {
                 shards.tell(shard -> shard.tracer.sampleNext(SAMPLED_REQUESTS));
                 reply.accept(new AdminReply.Done());

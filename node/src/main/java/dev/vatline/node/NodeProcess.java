@@ -69,7 +69,8 @@ public final class NodeProcess implements AutoCloseable {
                 folder.storage(),
                 LogTuning.forHeap(Runtime.getRuntime().maxMemory(), replicas),
                 new SecureRandom().nextLong(),
-                Usage::ofThisProcess,
+                () -> Usage.ofThisProcess(
+                        config.web() == null ? 0 : config.web().listen().port()),
                 new Cpu.Real());
         Code programs = new ClassPathProgram(loaderOf(config.programs()));
         Tuning tuning = config.tuning()

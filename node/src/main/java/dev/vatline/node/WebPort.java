@@ -6,10 +6,14 @@ import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Network;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.platform.netty.NettyNetwork;
+import dev.vatline.platform.tls.Tls;
 import dev.vatline.platform.tls.WebTls;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
+import java.time.Instant;
+import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,14 +50,22 @@ public final class WebPort implements AutoCloseable {
             NodeConfig config,
             NodeConfig.Web web,
             Dialer dialer,
-            Supplier<@Nullable SslContext> tls) {}
+            Supplier<@Nullable SslContext> tls,
+            Map<String, Instant> certificateExpiries) {}
 
     private final Site site;
     private final Network.Port port;
     private volatile @Nullable Server server;
 
     WebPort(Node node, @Nullable Exporter exporter, NodeConfig config, NodeConfig.Web web, NettyLoop loop) {
-        site = new Site(node, exporter, config, web, new WebDialer(node, config, loop), tls(config, web.identity()));
+        site = new Site(
+                node,
+                exporter,
+                config,
+                web,
+                new WebDialer(node, config, loop),
+                tls(config, web.identity()),
+                expiries(config, web.identity()));
         port = NettyNetwork.listenForSockets(web.listen(), loop, this::accept);
         LOG.info("The web port is {}://{}", web.identity() == null ? "http" : "https", web.listen());
     }
@@ -65,6 +77,17 @@ public final class WebPort implements AutoCloseable {
         if (started != null) {
             started.close();
         }
+    }
+
+    /** They are read at the start, since a renewed file counts only after a restart. */
+    private static Map<String, Instant> expiries(NodeConfig config, NodeConfig.@Nullable Identity web) {
+        Map<String, Instant> expiries = new TreeMap<>();
+        expiries.put("authority", Tls.expiryOf(config.tls().authority()));
+        expiries.put("node", Tls.expiryOf(config.tls().certificate()));
+        if (web != null) {
+            expiries.put("web", Tls.expiryOf(web.certificate()));
+        }
+        return expiries;
     }
 
     private void accept(Channel socket) {

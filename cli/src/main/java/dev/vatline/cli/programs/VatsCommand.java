@@ -1,5 +1,7 @@
 package dev.vatline.cli.programs;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Promise;
@@ -9,7 +11,11 @@ import dev.vatline.cli.admin.Columns;
 import dev.vatline.cli.admin.VatSizesCommand;
 import dev.vatline.client.Client;
 import dev.vatline.gateway.call.JsonValues;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.values.References;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,8 +110,18 @@ public final class VatsCommand extends VatSizesCommand {
         @Parameters(paramLabel = "NAME", description = "The vat's name.")
         private String name = "";
 
+        @Option(names = "--yes", description = "Do not ask first.")
+        private boolean isSure;
+
         @Override
-        void run(Client client) {
+        void run(Client client) throws IOException {
+            if (!isSure) {
+                System.err.print(
+                        "This deletes all of " + Labels.harmless(name) + " for good. Type its name to go on: ");
+                if (!name.equals(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine())) {
+                    throw new IllegalStateException("nothing was ended. Type the vat's name when asked, or add --yes");
+                }
+            }
             await(client, client.end(name));
             print(Map.of("ended", name), "Ended " + name + ".");
         }

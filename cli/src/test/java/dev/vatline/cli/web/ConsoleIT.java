@@ -159,9 +159,14 @@ class ConsoleIT {
     @Test
     @Order(5)
     void aNodeWithoutItsPeersIsAliveButNotReady() throws Exception {
-        cluster.node("asia-1").kill();
-        cluster.node("asia-2").kill();
-        Scripts.runWithBrowser(cluster, "console/outage.test.js");
+        try (Client client = Client.connect(cluster.clientOptions("eu"))) {
+            Bank boston = client.await(client.lookup("boston", Bank.class));
+            cluster.node("asia-1").kill();
+            cluster.node("asia-2").kill();
+            var stuck = client.future(boston.via("tokyo").referrals());
+            Scripts.runWithBrowser(cluster, "console/outage.test.js");
+            assertThat(stuck).isNotDone();
+        }
     }
 
     /** Waits until the collector has such a span. */

@@ -10,6 +10,7 @@ import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.load.Activity;
+import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.platform.Address;
@@ -67,8 +68,8 @@ final class MadeUpCluster {
     }
 
     private static NodeReport report(int id, long seconds) {
-        List<Long> commits = new ArrayList<>(Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 0L));
-        commits.set(4, 100 * seconds);
+        List<Long> commits = new ArrayList<>(Collections.nCopies(CommitBuckets.COUNT, 0L));
+        commits.set(CommitBuckets.of(82_000), 100 * seconds);
         Census census = new Census(id, 3, 90L * id, 40, 30, 20, 500, 0, 0, 12, 7, 9, 0, 0, 0, 0);
         List<Backlog> backlogs = IntStream.range(0, 5)
                 .mapToObj(rank -> new Backlog(

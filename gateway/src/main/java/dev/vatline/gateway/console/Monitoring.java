@@ -86,6 +86,10 @@ public final class Monitoring {
                         now.vitals().version());
         out.gauge("vatline_ready", "Whether /readyz answers 200.")
                 .add(isReady(site.node().charter(), now) ? 1 : 0);
+        out.gauge(
+                "vatline_certificate_expiry_timestamp_seconds",
+                "When a certificate that this node started with expires.");
+        site.certificateExpiries().forEach((kind, expiry) -> out.add(expiry.getEpochSecond(), "certificate", kind));
         NodeMetrics.write(now, source -> grant.administer() || grant.mayLookUp(source), out);
         Exporter exporter = site.exporter();
         if (exporter != null) {

@@ -6,6 +6,7 @@ import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.Comparator;
@@ -53,8 +54,8 @@ final class NodeMetrics {
         out.histogram(
                 "vatline_commit_duration_seconds",
                 "From sealing a batch until most replicas have synced it.",
-                Vitals.COMMIT_BOUNDS_MICROS,
-                vitals.commitCounts(),
+                CommitBuckets.COARSE_BOUNDS_MICROS,
+                CommitBuckets.coarsen(vitals.commitCounts()),
                 vitals.commitMicros());
         out.counter("vatline_spans_total", "Spans recorded.").add(vitals.spans());
         out.counter("vatline_spans_skipped_total", "Sampled turns that came too fast to be recorded.")

@@ -7,7 +7,9 @@ import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Vitals;
+import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -16,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +29,7 @@ public record Overview(
         int servingKernels,
         int problemCount,
         List<String> problems,
-        List<Long> commitBoundsMicros,
+        List<String> notices,
         List<Row> nodes,
         List<Queued> backlogs,
         LoadView load) {
@@ -42,8 +45,23 @@ public record Overview(
             int clients,
             int connections,
             long packets,
-            @Nullable Vitals vitals,
+            @Nullable Counts vitals,
             Map<String, Long> tables) {}
+
+    /**
+     * What a node has done since it started.
+     *
+     * @param commits how many took about each time, in microseconds
+     * @param console the host and port of its own console, or nothing
+     */
+    public record Counts(
+            String version,
+            long uptimeMillis,
+            long turns,
+            long failedTurns,
+            long requests,
+            Map<Long, Long> commits,
+            String console) {}
 
     /** One connection's backlog. */
     public record Queued(String source, String node, String target, long bytes, String state) {}
@@ -59,7 +77,7 @@ public record Overview(
                 health.censuses().size(),
                 problems.size(),
                 problems.stream().limit(MAX_LISTED).toList(),
-                Vitals.COMMIT_BOUNDS_MICROS,
+                health.notices().stream().limit(MAX_LISTED).toList(),
                 map.nodes().stream()
                         .filter(node -> node.standing() != Standing.REMOVED)
                         .map(node -> row(node, health.node(node.id())))
@@ -94,8 +112,28 @@ public record Overview(
                 report.clients(),
                 report.connections(),
                 report.packetsSent(),
-                report.vitals(),
+                counts(node, report.vitals()),
                 tables);
+    }
+
+    private static Counts counts(Member node, Vitals vitals) {
+        Map<Long, Long> commits = new TreeMap<>();
+        for (int bucket = 0; bucket < CommitBuckets.COUNT; bucket++) {
+            if (vitals.commitCounts().get(bucket) > 0) {
+                commits.put(
+                        CommitBuckets.middleMicros(bucket),
+                        vitals.commitCounts().get(bucket));
+            }
+        }
+        int port = vitals.usage().webPort();
+        return new Counts(
+                vitals.version(),
+                vitals.uptimeMillis(),
+                vitals.turns(),
+                vitals.failedTurns(),
+                vitals.requests(),
+                commits,
+                port == 0 ? "" : new Address(node.address().host(), port).toString());
     }
 
     private static Queued queued(ClusterMap map, NodeReport node, Backlog backlog) {
@@ -104,6 +142,6 @@ public record Overview(
                 map.node(node.node()).name(),
                 backlog.kernel() == Backlog.ALL_KERNELS ? "any kernel" : Charter.show(backlog.kernel()),
                 backlog.undeliveredBytes(),
-                backlog.isCut() ? "cut" : backlog.isPaced() ? "paced" : "flowing");
+                backlog.isCut() ? "cut" : backlog.isPaced() ? "paced" : "");
     }
 }

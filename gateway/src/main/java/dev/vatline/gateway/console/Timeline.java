@@ -18,8 +18,15 @@ import java.util.stream.IntStream;
  * @param path the steps that led to the last commit, in order
  * @param floorMicros when each of those would start if only the network took time. Empty if that is not known.
  * @param partial whether spans are known to be missing
+ * @param unheard the nodes that may have had spans, but are silent or have restarted since
  */
-record Timeline(String id, List<Step> steps, List<Integer> path, List<Long> floorMicros, boolean partial) {
+record Timeline(
+        String id,
+        List<Step> steps,
+        List<Integer> path,
+        List<Long> floorMicros,
+        boolean partial,
+        List<String> unheard) {
     static final int NO_CAUSE = -1;
 
     /** One span, with the index of the one that it had to follow. */
@@ -39,7 +46,7 @@ record Timeline(String id, List<Step> steps, List<Integer> path, List<Long> floo
     record Leg(int from, int to) {}
 
     /** It takes one or more spans, in the order of their starts. */
-    static Timeline of(List<Span> spans, ClusterMap map) {
+    static Timeline of(List<Span> spans, ClusterMap map, List<String> unheard) {
         Map<Long, Integer> indexes = new HashMap<>();
         IntStream.range(0, spans.size())
                 .forEach(index -> indexes.put(spans.get(index).id(), index));
@@ -70,7 +77,8 @@ record Timeline(String id, List<Step> steps, List<Integer> path, List<Long> floo
                 steps,
                 path(steps),
                 List.of(),
-                hasOrphan || spans.size() >= AdminReply.Spans.MAX_OF_TRACE);
+                hasOrphan || spans.size() >= AdminReply.Spans.MAX_OF_TRACE,
+                unheard);
     }
 
     /** The pairs of machines that the path crosses between. */
@@ -91,7 +99,7 @@ record Timeline(String id, List<Step> steps, List<Integer> path, List<Long> floo
         for (int hop = 1; hop < path.size(); hop++) {
             floors.add(floors.getLast() + roundTripMicros.getOrDefault(leg(hop), 0L) / 2);
         }
-        return new Timeline(id, steps, path, floors, partial);
+        return new Timeline(id, steps, path, floors, partial, unheard);
     }
 
     private Leg leg(int hop) {

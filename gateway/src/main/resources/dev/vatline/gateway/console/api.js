@@ -1,6 +1,6 @@
 /**
  * What a node's kernels have committed since it started.
- * @typedef {{version: string, uptimeMillis: number, turns: number, failedTurns: number, requests: number, commitCounts: number[]}} Vitals
+ * @typedef {{version: string, uptimeMillis: number, turns: number, failedTurns: number, requests: number, commits: Record<string, number>, console: string}} Vitals
  */
 /**
  * @typedef {object} Machine
@@ -25,12 +25,12 @@
  * @property {number} servingKernels
  * @property {number} problemCount
  * @property {string[]} problems
- * @property {number[]} commitBoundsMicros
+ * @property {string[]} notices
  * @property {Machine[]} nodes
  * @property {Backlog[]} backlogs
  * @property {{byTime: Busy[], byCalls: Busy[], moves: Moved[]}} load
  */
-/** @typedef {{id: string, session: string, node: string, startMillis: number}} Listed */
+/** @typedef {{id: string, vat: string, method: string, startMillis: number, tookMicros: number}} Listed */
 /**
  * @typedef {object} Step
  * @property {string} node
@@ -50,6 +50,7 @@
  * @property {number[]} path The steps that led to the last commit.
  * @property {number[]} floorMicros The earliest that each of those could start. Empty if it was not measured.
  * @property {boolean} partial
+ * @property {string[]} unheard The nodes that may have had spans, but are silent or have restarted since.
  */
 
 const PATIENCE_MILLIS = 30_000;

@@ -3,9 +3,11 @@ import { ask, describe, Refusal } from "./api.js";
 import { find } from "./dom.js";
 import { setUpNodes, showNodes } from "./nodes.js";
 import { showOverview } from "./overview.js";
+import { watchPulse } from "./pulse.js";
 import { rate } from "./rates.js";
 import { showRegions } from "./regions.js";
 import { listTraces, setUpTraces, showTrace } from "./traces.js";
+import { setUpWaiting } from "./waiting.js";
 
 // Each refresh asks every node, so a larger cluster is asked less often.
 const LEAST_PAUSE_MILLIS = 2000;
@@ -13,6 +15,7 @@ const PAUSE_MILLIS_PER_NODE = 10;
 
 /** @type {import("./rates.js").Rated[]} */
 let nodes = [];
+let signIns = 0;
 
 /** @param {string} message */
 function complain(message) {
@@ -34,8 +37,8 @@ async function refresh() {
   const overview = await ask("overview");
   nodes = rate(overview, nodes);
   showOverview(overview, nodes);
-  showRegions(nodes, overview.commitBoundsMicros);
-  showNodes(nodes, overview.commitBoundsMicros);
+  showRegions(nodes);
+  showNodes(nodes);
   complain("");
   if (find("main").hidden) {
     showPage(true);
@@ -44,21 +47,25 @@ async function refresh() {
   await listTraces();
 }
 
-async function watch() {
+/** @param {number} signIn It stops when another token has been given. */
+async function watch(signIn) {
+  if (signIn !== signIns) {
+    return;
+  }
   try {
     if (!document.hidden) {
       await refresh();
     }
   } catch (error) {
-    if (error instanceof Refusal) {
+    if (error instanceof Refusal && signIn === signIns) {
       sessionStorage.removeItem("token");
       showPage(false);
       complain(error.message);
       return;
     }
-    complain(`Cannot refresh: ${describe(error)}. Trying again. Any other node serves this page too.`);
+    complain(`Cannot refresh: ${describe(error)}. Trying again.`);
   }
-  setTimeout(watch, Math.max(LEAST_PAUSE_MILLIS, PAUSE_MILLIS_PER_NODE * nodes.length));
+  setTimeout(() => watch(signIn), Math.max(LEAST_PAUSE_MILLIS, PAUSE_MILLIS_PER_NODE * nodes.length));
 }
 
 find("#sign-in").addEventListener("submit", (event) => {
@@ -70,8 +77,7 @@ find("#sign-in").addEventListener("submit", (event) => {
     return;
   }
   sessionStorage.setItem("token", token);
-  find("#sign-in").hidden = true;
-  watch();
+  watch(++signIns);
 });
 find("#sign-out").addEventListener("click", () => {
   sessionStorage.removeItem("token");
@@ -79,8 +85,9 @@ find("#sign-out").addEventListener("click", () => {
 });
 setUpNodes();
 setUpTraces();
-if (sessionStorage.getItem("token") === null) {
-  showPage(false);
-} else {
-  watch();
+setUpWaiting();
+watchPulse(() => nodes);
+showPage(false);
+if (sessionStorage.getItem("token") !== null) {
+  watch(signIns);
 }

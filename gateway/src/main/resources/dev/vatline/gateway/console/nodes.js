@@ -10,8 +10,6 @@ const NAMES = new Intl.Collator("en", { numeric: true });
 
 /** @type {Rated[]} */
 let nodes = [];
-/** @type {number[]} */
-let bounds = [];
 let showsAll = false;
 
 /** @type {(read: (node: Rated) => number) => (node: Rated) => number} */
@@ -32,8 +30,8 @@ const COLUMNS = [
   { title: "Connections", value: ifUp((node) => node.connections), format: count },
   { title: "Turns/s", value: (node) => node.rates.turns, format: count },
   { title: "Packets/s", value: (node) => node.rates.packets, format: count },
-  { title: "Commit p50", value: (node) => commitMicros(node.rates, bounds, 0.5), format: time },
-  { title: "Commit p99", value: (node) => commitMicros(node.rates, bounds, 0.99), format: time },
+  { title: "Commit p50", value: (node) => commitMicros(node.rates, 0.5), format: time },
+  { title: "Commit p99", value: (node) => commitMicros(node.rates, 0.99), format: time },
   { title: "Vats", value: ifUp((node) => node.tables.vats ?? 0), format: count },
   { title: "Table entries", value: ifUp((node) => sum(Object.values(node.tables))), format: count },
 ];
@@ -57,13 +55,9 @@ export function setUpNodes() {
   });
 }
 
-/**
- * @param {Rated[]} latest
- * @param {number[]} boundsMicros
- */
-export function showNodes(latest, boundsMicros) {
+/** @param {Rated[]} latest */
+export function showNodes(latest) {
   nodes = latest;
-  bounds = boundsMicros;
   draw();
 }
 

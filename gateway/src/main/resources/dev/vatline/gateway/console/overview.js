@@ -1,7 +1,8 @@
 /** @import {Overview} from "./api.js" */
 /** @import {Rated, Rates} from "./rates.js" */
-import { find, html, note, svg, table } from "./dom.js";
-import { bytes, count, counted, time } from "./format.js";
+import { showBacklogs } from "./backlogs.js";
+import { find, html, svg, table } from "./dom.js";
+import { count, counted, time } from "./format.js";
 import { showLoad } from "./load.js";
 import { commitMicros, sum, total } from "./rates.js";
 
@@ -18,14 +19,14 @@ export function showOverview(overview, nodes) {
   document.title = `${overview.cluster} · Vatline`;
   find("#cluster").textContent = overview.cluster;
   showHealth(overview);
-  showTiles(overview.commitBoundsMicros, total(nodes));
+  showTiles(total(nodes));
   showBacklogs(overview);
   showTables(nodes);
   showLoad(overview);
 }
 
 /** @param {Overview} overview */
-function showHealth({ nodes, kernels, servingKernels, problems, problemCount }) {
+function showHealth({ nodes, kernels, servingKernels, problems, problemCount, notices }) {
   const answering = nodes.filter((node) => node.state !== "down").length;
   const verdict = find("#verdict");
   verdict.className = servingKernels < kernels ? "down" : problemCount > 0 ? "troubled" : "good";
@@ -34,15 +35,15 @@ function showHealth({ nodes, kernels, servingKernels, problems, problemCount }) 
     verdict.textContent = text;
   }
   const more = problemCount > problems.length ? [`and ${count(problemCount - problems.length)} more`] : [];
-  find("#problems").hidden = problemCount === 0;
+  find("#problems").hidden = problemCount + notices.length === 0;
   find("#problems ul").replaceChildren(...[...problems, ...more].map((problem) => html("li", {}, problem)));
+  find("#notices").replaceChildren(
+    ...notices.map((notice) => html("p", {}, `${notice[0].toUpperCase()}${notice.slice(1)}.`)),
+  );
 }
 
-/**
- * @param {number[]} bounds
- * @param {Rates} latest
- */
-function showTiles(bounds, latest) {
+/** @param {Rates} latest */
+function showTiles(latest) {
   history.push(latest);
   history.splice(0, history.length - HISTORY_READINGS);
   /** @type {(title: string, format: (value: number) => string, read: (rates: Rates) => number) => HTMLElement} */
@@ -59,8 +60,8 @@ function showTiles(bounds, latest) {
     tile("Client requests a second", count, (rates) => rates.requests),
     tile("Failed turns a second", count, (rates) => rates.failedTurns),
     tile("Packets a second", count, (rates) => rates.packets),
-    tile("Commit, median", time, (rates) => commitMicros(rates, bounds, 0.5)),
-    tile("Commit, 99th percentile", time, (rates) => commitMicros(rates, bounds, 0.99)),
+    tile("Commit, median", time, (rates) => commitMicros(rates, 0.5)),
+    tile("Commit, 99th percentile", time, (rates) => commitMicros(rates, 0.99)),
   );
 }
 
@@ -71,24 +72,6 @@ function sparkline(values) {
   const points = known.map((value, index) => `${index},${19 - 18 * (value / highest)}`).join(" ");
   const viewBox = `0 0 ${Math.max(1, known.length - 1)} 20`;
   return svg("svg", { viewBox, preserveAspectRatio: "none", "aria-hidden": "true" }, svg("polyline", { points }));
-}
-
-/** @param {Overview} overview */
-function showBacklogs({ backlogs }) {
-  find("#backlogs").replaceChildren(
-    backlogs.length === 0
-      ? note("No connection has a backlog.")
-      : table(
-          [
-            { title: "From", value: (backlog) => backlog.source },
-            { title: "On", value: (backlog) => backlog.node },
-            { title: "To", value: (backlog) => backlog.target },
-            { title: "Undelivered", value: (backlog) => backlog.bytes, format: bytes },
-            { title: "State", value: (backlog) => backlog.state, style: (backlog) => backlog.state },
-          ],
-          backlogs,
-        ),
-  );
 }
 
 /** @param {Rated[]} nodes */

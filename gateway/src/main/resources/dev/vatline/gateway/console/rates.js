@@ -2,12 +2,12 @@
 
 /**
  * Each is for one second, and is NaN until a node has been read twice.
- * @typedef {{turns: number, failedTurns: number, requests: number, packets: number, commits: number[]}} Rates
+ * @typedef {{turns: number, failedTurns: number, requests: number, packets: number, commits: Map<number, number>}} Rates
  */
 /** @typedef {Machine & {rates: Rates}} Rated */
 
 /** @type {Rates} */
-const UNKNOWN = { turns: NaN, failedTurns: NaN, requests: NaN, packets: NaN, commits: [] };
+const UNKNOWN = { turns: NaN, failedTurns: NaN, requests: NaN, packets: NaN, commits: new Map() };
 
 /**
  * Gives each node its rates since it was last read, by its own clock.
@@ -39,7 +39,12 @@ function between(before, after) {
     failedTurns: (to.failedTurns - from.failedTurns) / seconds,
     requests: (to.requests - from.requests) / seconds,
     packets: (after.packets - before.packets) / seconds,
-    commits: to.commitCounts.map((commits, bucket) => (commits - from.commitCounts[bucket]) / seconds),
+    commits: new Map(
+      Object.entries(to.commits).map(([micros, all]) => [
+        Number(micros),
+        (all - (from.commits[micros] ?? 0)) / seconds,
+      ]),
+    ),
   };
 }
 
@@ -56,7 +61,7 @@ export function total(nodes) {
         failedTurns: sum.failedTurns + rates.failedTurns,
         requests: sum.requests + rates.requests,
         packets: sum.packets + rates.packets,
-        commits: sum.commits.map((commits, bucket) => commits + rates.commits[bucket]),
+        commits: together(sum.commits, rates.commits),
       }));
 }
 
@@ -65,18 +70,25 @@ export function sum(values) {
   return values.reduce((first, second) => first + second, 0);
 }
 
+/** @type {(one: Map<number, number>, other: Map<number, number>) => Map<number, number>} */
+function together(one, other) {
+  const both = new Map(one);
+  for (const [micros, size] of other) {
+    both.set(micros, size + (one.get(micros) ?? 0));
+  }
+  return both;
+}
+
 /**
- * Estimates a quantile of the commits' times, as if they were spread evenly in each bucket.
+ * A quantile of the commits' times, to within 5%.
  * @param {Rates} rates
- * @param {number[]} boundsMicros
  * @param {number} fraction
  */
-export function commitMicros({ commits }, boundsMicros, fraction) {
-  let rank = fraction * sum(commits);
-  for (const [bucket, size] of commits.entries()) {
+export function commitMicros({ commits }, fraction) {
+  let rank = fraction * sum([...commits.values()]);
+  for (const [micros, size] of [...commits].sort(([one], [other]) => one - other)) {
     if (size > 0 && rank <= size) {
-      const lower = boundsMicros[bucket - 1] ?? 0;
-      return lower + ((boundsMicros[bucket] ?? lower) - lower) * (rank / size);
+      return micros;
     }
     rank -= size;
   }

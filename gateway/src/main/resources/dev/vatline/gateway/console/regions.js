@@ -12,11 +12,8 @@ const squares = new Map();
 /** @type {Map<string, HTMLElement>} */
 const captions = new Map();
 
-/**
- * @param {Rated[]} nodes
- * @param {number[]} bounds
- */
-export function showRegions(nodes, bounds) {
+/** @param {Rated[]} nodes */
+export function showRegions(nodes) {
   const regions = Map.groupBy(nodes, (node) => node.region);
   if (nodes.length !== squares.size || nodes.some((node) => !squares.has(node.name))) {
     squares.clear();
@@ -26,7 +23,7 @@ export function showRegions(nodes, bounds) {
   }
   for (const [name, members] of regions) {
     const rates = total(members);
-    const p99 = time(commitMicros(rates, bounds, 0.99));
+    const p99 = time(commitMicros(rates, 0.99));
     captions
       .get(name)
       ?.replaceChildren(`${counted(members.length, "node")} · ${count(rates.turns)} turns/s · commit p99 ${p99}`);

@@ -4,14 +4,16 @@ import { counted, time } from "./format.js";
 
 const WIDTH = 1360;
 const LEFT = 130;
-const RIGHT = 130;
+const RIGHT = 200;
 const TOP = 64;
-const LANE = 28;
+const ROW = 22;
+const MOST_NAMED = 5;
 const LABEL_CHARS = 28;
 const CHAR_WIDTH = 6.5;
 const NAMES = new Intl.Collator("en", { numeric: true });
 
 /** @typedef {{x: (micros: number) => number, y: (step: Step) => number, bottom: number}} Scale */
+/** @typedef {{node: string, region: string, top: number, rows: number}} Lane */
 
 /**
  * One lane for each machine, with the chain as it ran and as it would if only the network took time.
@@ -19,24 +21,16 @@ const NAMES = new Intl.Collator("en", { numeric: true });
  */
 export function drawTimeline(timeline) {
   const { steps, path, floorMicros } = timeline;
-  const lanes = [...new Map(steps.map((step) => [step.node, step])).values()].sort(
-    (one, other) =>
-      Number(other.region === steps[0].region) - Number(one.region === steps[0].region) ||
-      NAMES.compare(one.region, other.region) ||
-      NAMES.compare(one.node, other.node),
-  );
-  const laneOf = new Map(lanes.map((step, index) => [step.node, index]));
   const originMicros = steps[path[0]].startMicros;
   const tookMicros = steps[path[path.length - 1]].endMicros - originMicros;
   const floor = floorMicros.at(-1) ?? NaN;
   const widthMicros = originMicros + Math.max(1, tookMicros, floor || 0);
-  /** @type {Scale} */
-  const scale = {
-    x: (micros) => LEFT + ((WIDTH - LEFT - RIGHT) * micros) / widthMicros,
-    y: (step) => TOP + LANE * ((laneOf.get(step.node) ?? 0) + 0.5),
-    bottom: TOP + LANE * lanes.length,
-  };
-  const ratio = floor >= 1000 ? ` · ${(tookMicros / floor).toFixed(2)} × floor` : "";
+  /** @type {Scale["x"]} */
+  const x = (micros) => LEFT + ((WIDTH - LEFT - RIGHT) * micros) / widthMicros;
+  const { lanes, y, bottom } = layOut(steps, x);
+  const scale = { x, y, bottom };
+  const isWhole = !timeline.partial && timeline.unheard.length === 0;
+  const ratio = isWhole && floor >= 1000 ? ` · ${(tookMicros / floor).toFixed(2)} × floor` : "";
   const picture = svg(
     "svg",
     {
@@ -45,7 +39,7 @@ export function drawTimeline(timeline) {
       role: "img",
       "aria-label": "The spans below, drawn on a timeline",
     },
-    ...drawLanes(lanes, scale),
+    ...drawLanes(lanes),
     ...drawAxis(widthMicros, scale),
     ...drawTotals(timeline, scale),
     ...drawSteps(timeline, scale),
@@ -54,14 +48,15 @@ export function drawTimeline(timeline) {
     html(
       "p",
       { class: "summary" },
-      html("strong", {}, time(tookMicros)),
-      " from the request to the last commit · floor ",
+      html("strong", {}, `${isWhole ? "" : "At least "}${time(tookMicros)}`),
+      ` from the request to the last commit · floor ${isWhole ? "" : "of the part shown "}`,
       html("strong", { class: "good" }, Number.isNaN(floor) ? "not measured" : time(floor)),
       `${ratio} · ${counted(steps.length, "span")} on ${counted(lanes.length, "machine")}`,
     ),
     ...(timeline.partial
       ? [note("This is only a part of the trace: it is too long, or its start is no longer kept.")]
       : []),
+    ...(timeline.unheard.length > 0 ? [note(unheardOf(timeline.unheard))] : []),
     html("div", { class: "wide" }, picture),
     html(
       "details",
@@ -72,17 +67,59 @@ export function drawTimeline(timeline) {
   ];
 }
 
-/** @type {(lanes: Step[], scale: Scale) => SVGElement[]} */
-function drawLanes(lanes, { y }) {
+/** @param {string[]} nodes */
+function unheardOf(nodes) {
+  const more = nodes.length > MOST_NAMED ? ` and ${nodes.length - MOST_NAMED} more` : "";
+  return `Spans may be missing from nodes that are silent or have restarted since: ${nodes.slice(0, MOST_NAMED).join(", ")}${more}.`;
+}
+
+/**
+ * Gives each machine a lane, with as many rows as its turns need for their labels.
+ * @param {Step[]} steps
+ * @param {Scale["x"]} x
+ */
+function layOut(steps, x) {
+  const byNode = [...Map.groupBy(steps, (step) => step.node).values()].sort(
+    ([one], [other]) =>
+      Number(other.region === steps[0].region) - Number(one.region === steps[0].region) ||
+      NAMES.compare(one.region, other.region) ||
+      NAMES.compare(one.node, other.node),
+  );
+  /** @type {Map<Step, number>} */
+  const middles = new Map();
+  let bottom = TOP;
+  const lanes = byNode.map((turns) => {
+    const top = bottom;
+    /** @type {number[]} */
+    const freeFrom = [];
+    for (const step of turns) {
+      const free = freeFrom.findIndex((from) => from <= x(step.startMicros));
+      const row = free < 0 ? freeFrom.length : free;
+      freeFrom[row] = x(step.endMicros) + CHAR_WIDTH * (labelOf(step).length + 2);
+      middles.set(step, top + ROW * (row + 0.5));
+    }
+    bottom += ROW * freeFrom.length;
+    return { node: turns[0].node, region: turns[0].region, top, rows: freeFrom.length };
+  });
+  return { lanes, y: (/** @type {Step} */ step) => middles.get(step) ?? TOP, bottom };
+}
+
+/** @param {Step} step */
+function labelOf(step) {
+  return shorten(step.method === "request" ? "request" : `${step.vat}.${step.method}`);
+}
+
+/** @param {Lane[]} lanes */
+function drawLanes(lanes) {
   const regions = [...new Set(lanes.map((lane) => lane.region))];
-  return lanes.flatMap((lane, index) => [
-    ...(regions.indexOf(lane.region) % 2 === 0
-      ? [svg("rect", { class: "band", x: 0, y: y(lane) - LANE / 2, width: WIDTH, height: LANE })]
+  return lanes.flatMap(({ node, region, top, rows }, index) => [
+    ...(regions.indexOf(region) % 2 === 0
+      ? [svg("rect", { class: "band", x: 0, y: top, width: WIDTH, height: ROW * rows })]
       : []),
-    svg("text", { x: 8, y: y(lane) + 4 }, shorten(lane.node)),
-    ...(lanes[index - 1]?.region === lane.region
+    svg("text", { x: 8, y: top + ROW / 2 + 4 }, shorten(node)),
+    ...(lanes[index - 1]?.region === region
       ? []
-      : [svg("text", { class: "note", x: WIDTH - 8, y: y(lane) + 4, "text-anchor": "end" }, lane.region)]),
+      : [svg("text", { class: "note", x: WIDTH - 8, y: top + ROW / 2 + 4, "text-anchor": "end" }, region)]),
   ]);
 }
 
@@ -142,17 +179,9 @@ function drawSteps({ steps, path }, { x, y }) {
     );
     return svg("rect", { class: step.failure ? "span failed" : "span", ...box }, title);
   });
-  /** @type {Map<string, number>} */
-  const freeFrom = new Map();
-  const labels = steps.flatMap((step) => {
-    const text = shorten(step.method === "request" ? "request" : `${step.vat}.${step.method}`);
-    const left = x(step.endMicros) + 7;
-    if (left < (freeFrom.get(step.node) ?? 0)) {
-      return [];
-    }
-    freeFrom.set(step.node, left + CHAR_WIDTH * text.length);
-    return [svg("text", { class: "label", x: left, y: y(step) + 4 }, text)];
-  });
+  const labels = steps.map((step) =>
+    svg("text", { class: "label", x: x(step.endMicros) + 7, y: y(step) + 4 }, labelOf(step)),
+  );
   return [...hops, ...bars, ...labels];
 }
 

@@ -1,6 +1,7 @@
 /** @import {Listed, Timeline} from "./api.js" */
 import { ask, describe } from "./api.js";
 import { find, html, note } from "./dom.js";
+import { time } from "./format.js";
 import { drawTimeline } from "./timeline.js";
 
 // The trace that is shown is in the address, so that it can be sent to someone.
@@ -40,8 +41,12 @@ export async function listTraces() {
   const list = find("#traces");
   // A list that changed while it was open would have the wrong one chosen.
   if (!list.matches(":focus")) {
-    const options = traces.map(({ id, node, startMillis }) =>
-      html("option", { value: id }, `${new Date(startMillis).toLocaleTimeString()} · ${node} · ${id.slice(0, 8)}`),
+    const options = traces.map(({ id, vat, method, startMillis, tookMicros }) =>
+      html(
+        "option",
+        { value: id },
+        `${vat}.${method} · ${time(tookMicros)} · ${new Date(startMillis).toLocaleTimeString()}`,
+      ),
     );
     const prompt = traces.length === 0 ? "No traces yet" : "Recent traces";
     list.replaceChildren(html("option", { value: "", disabled: "" }, prompt), ...options);

@@ -1,13 +1,16 @@
 package dev.vatline.gateway.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.vatline.kernel.Backlog;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.load.Activity;
+import dev.vatline.node.telemetry.CommitBuckets;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.node.telemetry.Vitals;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -39,6 +42,13 @@ class NodeMetricsTest {
     }
 
     @Test
+    void theMiddleOfATimesBucketIsWithinFivePercentOfIt() {
+        for (long micros = 50; micros <= 4_096_000; micros += 1 + micros / 1_000) {
+            assertThat(CommitBuckets.middleMicros(CommitBuckets.of(micros))).isCloseTo(micros, withinPercentage(5));
+        }
+    }
+
+    @Test
     void bucketsAreCumulativeAndInSeconds() {
         assertThat(write(List.of(), _ -> true).lines())
                 .contains(
@@ -58,22 +68,18 @@ class NodeMetricsTest {
     }
 
     private static String write(List<Backlog> backlogs, Predicate<String> mayName) {
-        Vitals vitals = new Vitals(
-                "1.0",
-                0,
-                0,
-                0,
-                0,
-                Collections.nCopies(Vitals.COMMIT_BOUNDS_MICROS.size() + 1, 1L),
-                1_500_000,
-                0,
-                0,
-                0,
-                Usage.NONE);
+        Vitals vitals = new Vitals("1.0", 0, 0, 0, 0, oneCommitInEachCoarseBucket(), 1_500_000, 0, 0, 0, Usage.NONE);
         Exposition out = new Exposition();
         ClockReport clock = new ClockReport(true, -90_500, List.of(new ClockReport.KernelTime(4, 2_000)));
         NodeMetrics.write(
                 new NodeReport(0, 1, 0, 0, 0, List.of(), backlogs, vitals, clock, Activity.NONE), mayName, out);
         return out.toString();
+    }
+
+    private static List<Long> oneCommitInEachCoarseBucket() {
+        List<Long> counts = new ArrayList<>(Collections.nCopies(CommitBuckets.COUNT, 0L));
+        CommitBuckets.COARSE_BOUNDS_MICROS.forEach(bound -> counts.set(CommitBuckets.of(bound * 8 / 10), 1L));
+        counts.set(CommitBuckets.of(Long.MAX_VALUE), 1L);
+        return counts;
     }
 }

@@ -32,7 +32,8 @@ class TimelineTest {
                         span(3, 2, Span.Kind.CALL, 3, 15),
                         span(4, 2, Span.Kind.CALL, 2, 50),
                         span(5, 2, Span.Kind.CONTINUATION, 1, 90, 104L)),
-                MAP);
+                MAP,
+                List.of());
 
         assertThat(timeline.path()).containsExactly(0, 1, 3, 4);
         assertThat(timeline.partial()).isFalse();
@@ -45,8 +46,8 @@ class TimelineTest {
 
     @Test
     void aTraceWhoseStartIsGoneSaysSo() {
-        Timeline timeline =
-                Timeline.of(List.of(span(7, 6, Span.Kind.CALL, 1, 0), span(8, 7, Span.Kind.CALL, 1, 2)), MAP);
+        Timeline timeline = Timeline.of(
+                List.of(span(7, 6, Span.Kind.CALL, 1, 0), span(8, 7, Span.Kind.CALL, 1, 2)), MAP, List.of());
 
         assertThat(timeline.partial()).isTrue();
         assertThat(timeline.withFloor(Map.of()).floorMicros()).containsExactly(0L, 0L);
@@ -60,7 +61,7 @@ class TimelineTest {
                 span(3, 1, Span.Kind.CALL, 2, 20),
                 span(4, 1, Span.Kind.CALL, 3, 30, 102L));
 
-        assertThat(Timeline.of(spans, MAP).path()).containsExactly(0, 1, 3);
+        assertThat(Timeline.of(spans, MAP, List.of()).path()).containsExactly(0, 1, 3);
     }
 
     /** Its result is the promise {@code 100 + id}. */

@@ -20,11 +20,10 @@ import java.util.stream.Stream;
  * <p>Every request waits out a change of leader. One for a single group is repeated until a leader answers it, and one for
  * the whole cluster until no leader is missing from the answer.
  */
-public final class AdminClient {
+public final class AdminClient implements Administration {
     /** A group that has had no leader for this long is in trouble, and the operator should hear of it. */
     public static final Duration ELECTION_PATIENCE = Duration.ofSeconds(10);
 
-    private static final Duration USUAL_PATIENCE = Duration.ofSeconds(20);
     private static final long PAUSE_NANOS = 100_000_000;
 
     /** A request for the whole cluster is put to every node. */
@@ -52,7 +51,7 @@ public final class AdminClient {
         this.token = token;
     }
 
-    /** A client that tries some other addresses before this one's. */
+    @Override
     public AdminClient startingAt(List<Address> first) {
         return new AdminClient(
                 loop,
@@ -61,16 +60,8 @@ public final class AdminClient {
                 token);
     }
 
-    public CompletableFuture<AdminReply> ask(AdminRequest request) {
-        return ask(request, USUAL_PATIENCE);
-    }
-
-    /**
-     * Any thread may call this. It completes on the loop, and never exceptionally.
-     *
-     * @param patience how long to go on starting new attempts before the reply is {@link AdminReply.Unavailable}.
-     *     A reply that lacks a leader is accepted after this or {@link #ELECTION_PATIENCE}, whichever is shorter.
-     */
+    /** It completes on the loop. A reply that lacks a leader is accepted after {@link #ELECTION_PATIENCE} at most. */
+    @Override
     public CompletableFuture<AdminReply> ask(AdminRequest request, Duration patience) {
         CompletableFuture<AdminReply> result = new CompletableFuture<>();
         loop.execute(() -> attempt(new Pending(request, loop.steadyMillis(), patience, result)));

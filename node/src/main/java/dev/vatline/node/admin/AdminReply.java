@@ -69,16 +69,18 @@ public sealed interface AdminReply {
         public static final int MAX_OF_TRACE = 1_000;
         public static final int MAX_REQUESTS = 50;
 
-        /** The start of a trace, or the newest requests, out of what several loops or nodes have. */
+        /** The start of a trace, some outlines, or the newest requests, out of what several loops or nodes have. */
         public static Spans merge(AdminRequest request, List<? extends AdminReply> parts) {
             List<Span> all = parts.stream()
                     .flatMap(part -> part instanceof Spans(List<Span> some) ? some.stream() : Stream.empty())
                     .sorted(Comparator.comparingLong(Span::startMicros))
                     .toList();
             return new Spans(
-                    request instanceof AdminRequest.ReadTrace
-                            ? all.subList(0, Math.min(all.size(), MAX_OF_TRACE))
-                            : all.subList(Math.max(0, all.size() - MAX_REQUESTS), all.size()));
+                    switch (request) {
+                        case AdminRequest.ReadTrace _ -> all.subList(0, Math.min(all.size(), MAX_OF_TRACE));
+                        case AdminRequest.OutlineTraces _ -> Span.outlines(all.stream());
+                        default -> all.subList(Math.max(0, all.size() - MAX_REQUESTS), all.size());
+                    });
         }
     }
 

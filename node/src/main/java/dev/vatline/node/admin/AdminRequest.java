@@ -8,6 +8,7 @@ import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.telemetry.TraceId;
+import java.util.List;
 
 /** What an operator can ask of a cluster, through any of its nodes. */
 public sealed interface AdminRequest {
@@ -91,6 +92,9 @@ public sealed interface AdminRequest {
     /** What the nodes still have of one trace. Gets {@link AdminReply.Spans}. */
     record ReadTrace(TraceId trace) implements AdminRequest {}
 
+    /** The first call and the last commit that each loop has of some traces. Gets {@link AdminReply.Spans}. */
+    record OutlineTraces(List<TraceId> traces) implements AdminRequest {}
+
     /** Has every node trace its next few requests. */
     record Sample() implements AdminRequest {}
 
@@ -111,6 +115,7 @@ public sealed interface AdminRequest {
                 amendment.write(out.tag(16).number(version));
             case ListTraces _ -> out.tag(64);
             case ReadTrace read -> Records.write(read, out.tag(65));
+            case OutlineTraces outline -> Records.write(outline, out.tag(69));
             case Sample _ -> out.tag(66);
             case Sound sound -> Records.write(sound, out.tag(67));
             case Echo _ -> out.tag(68);
@@ -141,6 +146,7 @@ public sealed interface AdminRequest {
                 case 40 -> Records.read(MakeRepairs.class, in);
                 case 64 -> new ListTraces();
                 case 65 -> Records.read(ReadTrace.class, in);
+                case 69 -> Records.read(OutlineTraces.class, in);
                 case 66 -> new Sample();
                 case 67 -> Records.read(Sound.class, in);
                 case 68 -> new Echo();

@@ -79,7 +79,7 @@ public final class AdminRouter {
                 askGroup(new AdminRequest.Propose(self.charter().version(), amendment), Charter.KEEPERS, reply);
             case AdminRequest.Propose _ -> reply.accept(new AdminReply.Refused("only a node can propose"));
             case AdminRequest.ReadCharter _ -> askGroup(request, Charter.KEEPERS, reply);
-            case AdminRequest.ListTraces _, AdminRequest.ReadTrace _ ->
+            case AdminRequest.ListTraces _, AdminRequest.OutlineTraces _, AdminRequest.ReadTrace _ ->
                 ask(request, everyone(), answers -> AdminReply.Spans.merge(request, answers), reply);
             case AdminRequest.Sample _ -> ask(request, everyone(), _ -> new AdminReply.Done(), reply);
             case AdminRequest.Sound sound -> askNode(request, sound.from(), reply);

@@ -142,13 +142,47 @@ public final class Health {
         return problems;
     }
 
-    /** What an operator should know, but can neither mend nor wait out. */
+    /** What an operator should know, beside what there is to mend. */
     public List<String> notices() {
-        return reports.nodes().stream()
+        Stream<String> ofTime = reports.nodes().stream()
                 .flatMap(node -> node.clock().kernels().stream())
                 .filter(ClockReport.KernelTime::isAhead)
-                .map(ClockReport.KernelTime::describe)
+                .map(ClockReport.KernelTime::describe);
+        return Stream.concat(consequences().stream(), ofTime).toList();
+    }
+
+    /** What the faults mean for calls. */
+    private List<String> consequences() {
+        List<String> consequences = new ArrayList<>();
+        long stopped = map.liveKernels().stream()
+                .filter(seat -> lead(seat.kernel()) == null)
+                .count();
+        if (stopped > 0) {
+            consequences.add("calls to the vats of %s wait with their senders until there is a leader"
+                    .formatted(stopped == 1 ? "one kernel" : stopped + " kernels"));
+        }
+        List<String> exposed = map.liveKernels().stream()
+                .filter(this::hasNoSpareReplica)
+                .map(seat -> String.valueOf(seat.kernel()))
                 .toList();
+        if (!exposed.isEmpty()) {
+            consequences.add("one more loss stops these kernels: "
+                    + (exposed.size() > MOST_NAMED ? firstOf(exposed.stream()) : String.join(", ", exposed)));
+        }
+        return consequences;
+    }
+
+    /** A kernel with one replica never has a spare, which is no news. */
+    private boolean hasNoSpareReplica(Seat seat) {
+        Lead lead = lead(seat.kernel());
+        return lead != null
+                && seat.replicas().size() > 1
+                && seat.holders().stream()
+                                .map(this::node)
+                                .filter(node -> node != null
+                                        && trouble(seat, node, lead).isEmpty())
+                                .count()
+                        <= seat.replicas().size() / 2 + 1;
     }
 
     private void addSilentNodes(List<String> problems) {

@@ -9,6 +9,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.node.load.Move;
@@ -45,19 +46,19 @@ public final class Probe {
 
     private record Asked(int kernel, Query query, CompletableFuture<AdminReply> reply) {}
 
-    private final AdminClient client;
+    private final Administration client;
     private final Waiter waiter;
     private final Progress progress;
     private final Map<Integer, Long> clocks = new HashMap<>();
     private final Map<Long, Integer> homes = new HashMap<>();
-    private final Map<Integer, AdminClient> routes = new HashMap<>();
+    private final Map<Integer, Administration> routes = new HashMap<>();
     private final Set<Integer> silent = new TreeSet<>();
     private final AdminReply.Reports reports;
     private final Health health;
     private long rowsRead;
 
     /** Throws {@link IllegalStateException} if the cluster refuses, or cannot be reached. So may any later use. */
-    public Probe(AdminClient client, Waiter waiter, Progress progress) {
+    public Probe(Administration client, Waiter waiter, Progress progress) {
         this.client = client;
         this.waiter = waiter;
         this.progress = progress;
@@ -190,7 +191,7 @@ public final class Probe {
     }
 
     /** Straight to its leader: the link that an operator asks about may be the one between the kernel and another node. */
-    private AdminClient route(int kernel) {
+    private Administration route(int kernel) {
         return routes.computeIfAbsent(kernel, _ -> {
             Health.Lead lead = health.lead(kernel);
             return client.startingAt(Stream.concat(Stream.ofNullable(lead).map(Health.Lead::node), holders(kernel))

@@ -2,13 +2,12 @@ package dev.vatline.node.telemetry;
 
 import dev.vatline.platform.Loop;
 import java.util.Arrays;
-import java.util.Collections;
 
 /** One loop's counts. They outlast its kernels' leaderships, so they never go back. */
 public final class Meters {
     private final Loop loop;
     private final long startMillis;
-    private final long[] commitCounts = new long[Vitals.COMMIT_BOUNDS_MICROS.size() + 1];
+    private final long[] commitCounts = new long[CommitBuckets.COUNT];
     private long commitMicros;
     private long turns;
     private long failedTurns;
@@ -38,8 +37,7 @@ public final class Meters {
         turns += batch.turns;
         failedTurns += batch.failedTurns;
         requests += batch.requests;
-        int bucket = Collections.binarySearch(Vitals.COMMIT_BOUNDS_MICROS, tookMicros);
-        commitCounts[bucket < 0 ? -bucket - 1 : bucket]++;
+        commitCounts[CommitBuckets.of(tookMicros)]++;
         commitMicros += tookMicros;
     }
 }

@@ -81,7 +81,7 @@ public final class Recorder implements Observer {
             running = null;
             draft.ranMicros = (loop.steadyNanos() - draft.startNanos) / 1_000;
             draft.kind = delivery.isContinuation() ? Span.Kind.CONTINUATION : Span.Kind.CALL;
-            draft.vat = Names.isHost(delivery.object()) ? "(directory)" : shorten(delivery.vatName());
+            draft.vat = Names.isHost(delivery.object()) ? Span.DIRECTORY : shorten(delivery.vatName());
             draft.method = shorten(Values.methodOf(delivery.message()));
             draft.failure = outcome instanceof Outcome.Failure failure ? shorten(failure.type()) : "";
         }

@@ -1,6 +1,10 @@
 package dev.vatline.node.telemetry;
 
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A sampled turn, or a client's request, that has committed.
@@ -29,9 +33,34 @@ public record Span(
         long startMicros,
         long ranMicros,
         long committedMicros) {
+    /** Stands for the vat in a turn of the directory. */
+    public static final String DIRECTORY = "(directory)";
+
     public enum Kind {
         REQUEST,
         CALL,
         CONTINUATION
+    }
+
+    /** Of each trace, the call that started first and the span that committed last, in the order of their starts. */
+    public static List<Span> outlines(Stream<Span> spans) {
+        Comparator<Span> byStart = Comparator.comparingLong(Span::startMicros);
+        return spans
+                .collect(Collectors.groupingBy(Span::trace, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(trace -> Stream.concat(
+                        trace.stream()
+                                .filter(span -> span.kind != Kind.REQUEST && !span.vat.equals(DIRECTORY))
+                                .min(byStart)
+                                .stream(),
+                        trace.stream().max(Comparator.comparingLong(Span::endMicros)).stream()))
+                .distinct()
+                .sorted(byStart)
+                .toList();
+    }
+
+    public long endMicros() {
+        return startMicros + committedMicros;
     }
 }

@@ -4,7 +4,9 @@ import dev.vatline.platform.Loop;
 import dev.vatline.wire.Trace;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,11 @@ public final class Tracer {
                 .filter(span -> span.trace().equals(trace))
                 .limit(limit)
                 .toList();
+    }
+
+    public List<Span> outlines(List<TraceId> traces) {
+        Set<TraceId> wanted = new HashSet<>(traces);
+        return Span.outlines(latest.stream().filter(span -> wanted.contains(span.trace())));
     }
 
     /** Newest first. */

@@ -12,12 +12,13 @@ import java.nio.file.Path;
  *
  * @param pauseMillis for which the collector stopped it
  * @param residentBytes now; zero except on Linux
+ * @param webPort zero if it has none
  */
-public record Usage(long cpuNanos, long allocatedBytes, long pauseMillis, long residentBytes) {
+public record Usage(long cpuNanos, long allocatedBytes, long pauseMillis, long residentBytes, int webPort) {
     /** That of a simulated node. */
-    public static final Usage NONE = new Usage(0, 0, 0, 0);
+    public static final Usage NONE = new Usage(0, 0, 0, 0, 0);
 
-    public static Usage ofThisProcess() {
+    public static Usage ofThisProcess(int webPort) {
         return new Usage(
                 ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime(),
                 ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getTotalThreadAllocatedBytes(),
@@ -25,6 +26,7 @@ public record Usage(long cpuNanos, long allocatedBytes, long pauseMillis, long r
                         .filter(collector -> !collector.getName().endsWith("Cycles"))
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum(),
-                ProcFile.bytes(ProcFile.labelled(Path.of("/proc/self/status"), "VmRSS:")));
+                ProcFile.bytes(ProcFile.labelled(Path.of("/proc/self/status"), "VmRSS:")),
+                webPort);
     }
 }

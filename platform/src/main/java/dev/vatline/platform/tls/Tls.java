@@ -15,6 +15,7 @@ import java.security.Signature;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,11 @@ public final class Tls {
         this.dialling = build(dialling.endpointIdentificationAlgorithm(null), authority);
         this.accepting = accepting == null ? null : build(accepting.clientAuth(ClientAuth.OPTIONAL), authority);
         this.nodeName = nodeName;
+    }
+
+    /** When the first certificate in a file stops being valid. */
+    public static Instant expiryOf(Path certificateFile) {
+        return Pem.certificate(certificateFile).getNotAfter().toInstant();
     }
 
     /** Refuses files that are damaged, out of date or do not belong together, and names the file. */

@@ -1,0 +1,78 @@
+package dev.vatline.gateway.console;
+
+import dev.vatline.base.Names;
+import dev.vatline.gateway.web.Rejection;
+import dev.vatline.gateway.web.Reply;
+import dev.vatline.gateway.web.Request;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.node.Node;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.Administration;
+import dev.vatline.node.diagnosis.Incidents;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.Promises;
+import dev.vatline.node.diagnosis.Why;
+import dev.vatline.node.diagnosis.Words;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** The console's diagnoses: the oldest promises, the parked turns, and why one promise waits. They read rows, so they run only when asked. */
+final class WaitingWork {
+    private static final int LISTED = 20;
+    private static final int AT_ONCE = 2;
+
+    record Found(List<Promises.Row> promises, Incidents.Listing parked, List<Integer> silentKernels) {}
+
+    private final Administration cluster;
+    private final Semaphore running = new Semaphore(AT_ONCE);
+
+    WaitingWork(Node node) {
+        cluster = (request, _) -> {
+            var reply = new CompletableFuture<AdminReply>();
+            node.administer(request, reply::complete);
+            return reply;
+        };
+    }
+
+    CompletionStage<Reply> list(Request request) {
+        return diagnose(probe -> new Found(
+                Promises.list(probe, Query.Sieve.OLDEST, LISTED).promises(),
+                new Incidents(probe, Space.PARKED_TURNS, null, null).list(LISTED),
+                probe.silentKernels()));
+    }
+
+    CompletionStage<Reply> why(Request request) {
+        long promise;
+        try {
+            promise = Words.name(String.valueOf(request.parameter("promise")), Names.Kind.PROMISE);
+        } catch (IllegalArgumentException wrong) {
+            throw new Rejection(400, "BadPromise", String.valueOf(wrong.getMessage()));
+        }
+        return diagnose(probe -> Why.explain(probe, promise));
+    }
+
+    /** A probe waits for its answers, so it gets a thread of its own. */
+    private CompletionStage<Reply> diagnose(Function<Probe, Object> diagnosis) {
+        if (!running.tryAcquire()) {
+            throw new Rejection(
+                    429,
+                    "Busy",
+                    "This node is already running " + AT_ONCE + " searches. Try again when one has ended.");
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return Answers.json(diagnosis.apply(new Probe(cluster, CompletableFuture::join, (_, _) -> {})));
+                    } catch (IllegalStateException unanswered) {
+                        throw new Rejection(503, "Unavailable", String.valueOf(unanswered.getMessage()));
+                    } finally {
+                        running.release();
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+}
