@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A loop that also polls its own sockets, so a packet reaches its owner with no hand-off. It works in rounds: read the
- * sockets, run the timers that are due, run the tasks that were waiting, then write everything that was sent.
+ * sockets and run the timers that are due, write what they sent, run the tasks that were waiting, and write again.
  *
  * <p>What a task throws goes to the thread's uncaught-exception handler, and the loop goes on.
  */
@@ -127,7 +127,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         }
     }
 
-    /** Runs a write after everything else in this round, so that one system call carries all that the round sent. */
+    /** Runs a write after this round's reading or after its tasks, so that one system call carries all that they sent. */
     public void atEndOfRound(Runnable write) {
         if (rounds.inEventLoop()) {
             rounds.writes.add(write);
@@ -175,6 +175,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
             for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
                 timer.run();
             }
+            // Packets whose commit was just heard of would otherwise wait for the next batch's turns and its seal.
+            write();
             for (int left = pendingTasks(); left > 0; left--) {
                 Runnable task = pollTask();
                 if (task == null) {
@@ -182,11 +184,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 }
                 runReporting(task);
             }
+            write();
+            afterRunningAllTasks();
+            return true;
+        }
+
+        private void write() {
             for (int left = writes.size(); left > 0; left--) {
                 runReporting(writes.remove());
             }
-            afterRunningAllTasks();
-            return true;
         }
     }
 }
