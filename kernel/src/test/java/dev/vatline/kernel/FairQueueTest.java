@@ -32,6 +32,32 @@ class FairQueueTest {
     }
 
     @Test
+    void lightFlowsAreNotTakenForTheHeavyOnesThatTheSameKernelWoke() {
+        long waker = 99;
+        long steady = 0;
+        long late = 11;
+        for (int slice = 0; slice < 100; slice++) {
+            queue.wake(steady, waker);
+            queue.next(true);
+            queue.worked(1, 0, false);
+        }
+        LongStream.rangeClosed(1, 10).forEach(flow -> queue.wake(flow, waker));
+        queue.wake(steady, waker);
+
+        for (int slice = 0; slice < 2; slice++) {
+            queue.next(true);
+            queue.worked(1, 1 << 20, false);
+            queue.wake(late, waker);
+        }
+
+        for (long flow : new long[] {steady, late}) {
+            assertThat(queue.next(false)).isEqualTo(flow);
+            queue.worked(1, 0, false);
+        }
+        assertThat(queue.next(false)).isEqualTo(FairQueue.NONE);
+    }
+
+    @Test
     void aLightFlowNeverWaitsForARound() {
         SplittableRandom random = new SplittableRandom(1);
         LongStream.rangeClosed(1, 50).forEach(queue::wakeBehind);

@@ -20,11 +20,16 @@ public final class FairQueue {
     /** Past this many, idle flows are forgotten with what they owe. */
     private static final int REMEMBERED_FLOWS = 4096;
 
+    /** After this many light slices in a row, a flow is taken to be unlike one that has had fewer. */
+    private static final int STEADY_SLICES = 32;
+
     private static final class Flow {
         final long id;
         long deficit;
         long earnedUntil;
         long waker;
+        long wokenAfterSlices;
+        int lightSlices;
         boolean wasSlow;
         boolean isHeavy;
         boolean isActive;
@@ -32,6 +37,13 @@ public final class FairQueue {
         Flow(long id, long deficit) {
             this.id = id;
             this.deficit = deficit;
+        }
+
+        /** A whole kernel is one waker, so the moment and the flows' past must agree too. */
+        boolean isLike(Flow other) {
+            return waker == other.waker
+                    && wokenAfterSlices == other.wokenAfterSlices
+                    && (lightSlices < STEADY_SLICES || other.lightSlices == STEADY_SLICES);
         }
     }
 
@@ -47,6 +59,8 @@ public final class FairQueue {
 
     /** What a flow would have had by now, if it had always been active. */
     private long fairShare;
+
+    private long slices;
 
     /** The flow of the last slice, if that was heavy. */
     private @Nullable Flow lastHeavy;
@@ -88,6 +102,7 @@ public final class FairQueue {
     /** Charges the flow that {@link #next} named. */
     public void served(long cost, boolean hasMore) {
         Flow flow = serving.element();
+        slices++;
         flow.deficit = Math.max(flow.deficit - cost, -MOST_QUANTA_OWED * quantum);
         flow.earnedUntil = fairShare;
         fairShare += cost / activeFlows();
@@ -113,15 +128,19 @@ public final class FairQueue {
         if (flow.isHeavy && lastHeavy != null && !lastHeavy.equals(flow) && lastHeavy.waker == flow.waker) {
             sendSiblingsBehind(flow);
         }
+        flow.lightSlices = flow.isHeavy ? 0 : Math.min(flow.lightSlices + 1, STEADY_SLICES);
         lastHeavy = flow.isHeavy ? flow : null;
         return flow.isHeavy ? cost : 0;
     }
 
-    /** Follows heavy work by two flows that the same one woke. Otherwise one caller could start a hundred heavy turns in as many vats, and each would go ahead of the round. */
+    /**
+     * Follows heavy work by two flows that the same one woke. Otherwise one caller could start a hundred heavy turns in as
+     * many vats, and each would go ahead of the round.
+     */
     private void sendSiblingsBehind(Flow heavy) {
         for (int left = fresh.size(); left > 0; left--) {
             Flow flow = fresh.remove();
-            flow.isHeavy = flow.waker == heavy.waker;
+            flow.isHeavy = flow.isLike(heavy);
             (flow.isHeavy ? backlogged : fresh).add(flow);
         }
     }
@@ -138,6 +157,7 @@ public final class FairQueue {
         if (!flow.isActive) {
             flow.isActive = true;
             flow.waker = waker;
+            flow.wokenAfterSlices = slices;
             flow.deficit = Math.min(quantum, flow.deficit + fairShare - flow.earnedUntil);
             (mayGoAhead && flow.deficit > 0 && !flow.isHeavy ? fresh : backlogged).add(flow);
         }

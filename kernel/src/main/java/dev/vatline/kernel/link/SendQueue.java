@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which one link's bundles leave. Light flows share one queue, in the order of their positions. A flow that
- * has added much in the last second gets a queue of its own if it has to wait, and the queues take turns. That is
+ * adds more than its share of what leaves gets a queue of its own if it has to wait, and the queues take turns. That is
  * safe because order comes from fences, and not from links. Nothing here is stored.
  */
 final class SendQueue {
@@ -44,6 +44,10 @@ final class SendQueue {
     }
 
     private final long quantum;
+
+    /** How far ahead of its share a flow may be, and still count as light. */
+    private final long lightCost;
+
     private final Queue shared = new Queue();
     private final Map<Long, Queue> own = new HashMap<>();
     private final Map<Long, Long> addedByFlow = new HashMap<>();
@@ -54,10 +58,15 @@ final class SendQueue {
     private long cost;
     private int runs;
     private long countedSinceMillis;
+
+    /** What each flow would have had, with equal shares, of all that has left since the counting began. */
+    private long shareCost;
+
     private boolean mustWait;
 
     SendQueue(long quantum) {
         this.quantum = quantum;
+        lightCost = quantum / 4;
     }
 
     boolean isEmpty() {
@@ -70,8 +79,7 @@ final class SendQueue {
 
     /** Whether a flow has more than a quantum waiting in a queue of its own. */
     boolean hasBacklog(long flow) {
-        Queue queue = own.get(flow);
-        return queue != null && queue.cost > quantum;
+        return waitingCost(flow) > quantum;
     }
 
     /**
@@ -86,10 +94,11 @@ final class SendQueue {
             batchCost += envelope.roughCost();
         }
         boolean isQuiet = isEmpty() && flyingCost + batchCost <= quantum;
-        if (isQuiet || nowMillis - countedSinceMillis >= Grants.LAPSE_MILLIS) {
+        if (isQuiet || shareCost >= lightCost || nowMillis - countedSinceMillis >= Grants.LAPSE_MILLIS) {
             if (!addedByFlow.isEmpty()) {
-                addedByFlow.keySet().retainAll(own.keySet());
+                addedByFlow.keySet().removeIf(flow -> waitingCost(flow) <= lightCost);
             }
+            shareCost = 0;
             countedSinceMillis = nowMillis;
         }
         mustWait = !isEmpty() || flyingCost + batchCost > windowBytes;
@@ -106,7 +115,7 @@ final class SendQueue {
     }
 
     long queueOf(long flow) {
-        boolean isHeavy = mustWait && addedByFlow.getOrDefault(flow, 0L) > quantum / 4;
+        boolean isHeavy = mustWait && addedByFlow.getOrDefault(flow, 0L) > lightCost;
         return isHeavy && runs < MOST_RUNS ? flow : SHARED;
     }
 
@@ -153,6 +162,7 @@ final class SendQueue {
         Run run = queue.runs.element();
         Chunk chunk = source.chunk(run.nextSequence, run.nextChunk++);
         advance(queue, chunk.isLast() ? chunk.lastSequence() + 1 : run.nextSequence, chunk.cost());
+        shareCost += chunk.cost() / Math.max(1, addedByFlow.size());
         if (turns != null && isInTurn) {
             turns.served(chunk.cost(), !queue.runs.isEmpty());
         }
@@ -173,6 +183,11 @@ final class SendQueue {
     /** Whether any of the bundle that starts with a frame has yet to leave, given that none before it has. */
     boolean startsWith(long sequence) {
         return startsWith(shared, sequence) || own.values().stream().anyMatch(queue -> startsWith(queue, sequence));
+    }
+
+    private long waitingCost(long flow) {
+        Queue queue = own.get(flow);
+        return queue == null ? 0 : queue.cost;
     }
 
     private static boolean startsWith(Queue queue, long sequence) {

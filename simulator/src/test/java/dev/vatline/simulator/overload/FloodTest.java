@@ -87,6 +87,30 @@ class FloodTest {
                 .isEqualTo(8);
     }
 
+    /** In a second it sends more than any of them does in a round of the link's queues. */
+    @Test
+    void aBusyBystanderIsNotTakenForOneOfManyVatsThatBurst() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Sink quiet = works.sinkOn(1);
+        List<Flooder> pumps = Stream.generate(() -> works.pumpOn(0)).limit(100).toList();
+        List<Sink> sinks = Stream.generate(() -> works.sinkOn(1)).limit(100).toList();
+        LongAccumulator worstNanos = new LongAccumulator(Math::max, 0);
+
+        for (int i = 0; i < 100; i++) {
+            pumps.get(i).flood(sinks.get(i), new Flood(8, 64 << 10, 8));
+        }
+        for (int call = 1; call <= 150; call++) {
+            long startNanos = works.world.nowNanos();
+            var _ = works.client
+                    .future(quiet.take(call, new byte[100]))
+                    .thenRun(() -> worstNanos.accumulate(works.world.nowNanos() - startNanos));
+            works.world.run(Duration.ofMillis(3));
+        }
+
+        works.assertDrained();
+        assertThat(worstNanos.get() / 1_000_000).isBetween(80L, 80L + 30);
+    }
+
     @Test
     void aFloodOfAnswersDelaysABystanderByLessThanFiftyMilliseconds() {
         Waterworks works = new Waterworks(Caps.DEFAULT);
