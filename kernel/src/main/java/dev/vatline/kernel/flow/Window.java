@@ -38,7 +38,10 @@ public final class Window {
     /** The count's standard error at the soft limit is one part in the square root of this. */
     private static final int SAMPLES_IN_SOFT_LIMIT = 4096;
 
-    /** A narrow window must lapse, since it also counts calls that are held and may never be delivered. */
+    /**
+     * A narrow window doubles this often, since it also counts calls that are held and may never be delivered. It does not
+     * open all at once, or a surge would pour in whenever a failover kept credits away.
+     */
     private static final int NARROW_MILLIS = 1_000;
 
     /** It widens by one part in this many of what is delivered. */
@@ -76,12 +79,15 @@ public final class Window {
         return (long) ((double) slowestBytesPerSecond * StrictMath.pow(2, halvingsLeft));
     }
 
-    public boolean isNarrow(long nowMillis) {
+    /** Whether it is worth keeping even with nothing under way. */
+    public boolean isNewlyNarrow(long nowMillis) {
         return narrowUntilMillis > nowMillis;
     }
 
     public long bytes(long softBytes, long nowMillis) {
-        return isNarrow(nowMillis) ? Math.min(narrowBytes, softBytes) : softBytes;
+        long doublings = isNewlyNarrow(nowMillis) ? 0 : 1 + (nowMillis - narrowUntilMillis) / NARROW_MILLIS;
+        boolean isOpen = narrowUntilMillis == 0 || doublings >= Long.numberOfLeadingZeros(narrowBytes);
+        return isOpen ? softBytes : Math.min(narrowBytes << doublings, softBytes);
     }
 
     /** Follows a credit for a call that had to queue. */

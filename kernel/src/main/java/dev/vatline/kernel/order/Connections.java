@@ -232,7 +232,7 @@ public final class Connections {
     /** Whether a connection that is past its window waits for something that will catch up by itself. */
     private boolean isAhead(long vat, int connection, int kernel) {
         Connection row = connections.peek(vat, connection);
-        return isAheadOfItsOwn(vat, connection, kernel) || (row != null && row.window.isNarrow(store.timeMillis()));
+        return isAheadOfItsOwn(vat, connection, kernel) || (row != null && row.window.bytes(caps.softBytes(), store.timeMillis()) < caps.softBytes());
     }
 
     /** Whether a source has a long queue of its own in this kernel: for a link, or of answers to read. */
@@ -256,7 +256,7 @@ public final class Connections {
         boolean waits = row.isCut || !row.wantingRoom.isEmpty();
         // A credit comes when the count falls, but nothing comes when the link clears.
         boolean needsAlarm = waits && (hasRoom || hasMoreToTell || !isLinkClear);
-        boolean keepsWindow = row.undeliveredBytes <= 0 && row.window.isNarrow(store.timeMillis());
+        boolean keepsWindow = row.undeliveredBytes <= 0 && row.window.isNewlyNarrow(store.timeMillis());
         if ((needsAlarm || keepsWindow) && row.reviewMillis == 0) {
             row.reviewMillis = store.timeMillis() + (needsAlarm && isLinkClear ? 1 : Window.HELD_POLL_MILLIS);
             alarms.set(
