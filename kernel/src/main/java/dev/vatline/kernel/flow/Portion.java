@@ -19,6 +19,9 @@ public final class Portion {
 
     private static final int STRAINED_SLOWDOWN = 8;
 
+    /** A portion that cost this much could fill a link by itself. */
+    private static final long OVERSIZED_NANOS = Costs.nanos(0, (long) Grants.MOST_LINK_CHUNKS * Costs.CHUNK_BYTES);
+
     private enum Phase {
         OPEN,
         SEALED,
@@ -27,18 +30,27 @@ public final class Portion {
     }
 
     private Phase phase = Phase.OPEN;
+    private long sizeNanos = NANOS;
+    private long roundNanos;
     private long spentNanos;
     private long sealedNanos;
     private long sealedCostNanos;
     private int committingBatches;
     private int awaitedBatches;
 
-    /** Whether heavy work may go on. {@code isStrained} says whether the log, the checkpoint or a link is falling behind. */
-    public boolean hasRoom(LongSupplier nanos, BooleanSupplier isStrained) {
+    /**
+     * Whether heavy work may go on.
+     *
+     * @param isStrained whether what the work feeds is falling behind
+     * @param isLinkBehind that only spaces oversized portions out. Vats that waited for a link would leave their mail
+     *     unread, and so hold up the links into their own kernel.
+     */
+    public boolean hasRoom(LongSupplier nanos, BooleanSupplier isStrained, BooleanSupplier isLinkBehind) {
         if (phase == Phase.COMMITTING) {
+            boolean waits = awaitedBatches > 0 || (sealedCostNanos >= sizeNanos + OVERSIZED_NANOS && isLinkBehind.getAsBoolean());
             long restNanos = isStrained.getAsBoolean()
                     ? Math.max(STRAINED_REST_NANOS, STRAINED_SLOWDOWN * sealedCostNanos)
-                    : awaitedBatches > 0 ? sealedCostNanos : 0;
+                    : waits ? sealedCostNanos : 0;
             phase = nanos.getAsLong() - sealedNanos >= restNanos ? Phase.OPEN : phase;
         }
         return phase == Phase.OPEN && !isSpent();
@@ -50,7 +62,7 @@ public final class Portion {
 
     /** Whether the open batch ends a portion, and so should be sealed. */
     public boolean isSpent() {
-        return spentNanos >= NANOS;
+        return spentNanos >= sizeNanos;
     }
 
     public void sealed(long nowNanos) {
@@ -66,14 +78,22 @@ public final class Portion {
     }
 
     /** Returns whether it needs another step to go on. */
-    public boolean stepEnded() {
+    public boolean stepEnded(LongSupplier nanos) {
         if (phase == Phase.FIRST_STEP) {
+            resize(nanos.getAsLong() - sealedNanos);
             awaitedBatches = committingBatches;
             phase = Phase.COMMITTING;
         } else if (phase == Phase.SEALED) {
             phase = Phase.FIRST_STEP;
         }
         return phase == Phase.FIRST_STEP;
+    }
+
+    /** Each rest takes rounds of the loop. While those are long, a usual portion would leave heavy flows next to nothing. */
+    private void resize(long lastRoundNanos) {
+        long usualNanos = Math.min(roundNanos, lastRoundNanos);
+        sizeNanos = Math.clamp(usualNanos - StepTimer.LONG_NANOS, NANOS, StepTimer.LONGEST_NANOS);
+        roundNanos = lastRoundNanos;
     }
 
     /** Returns whether that was the last batch that it waited for. */

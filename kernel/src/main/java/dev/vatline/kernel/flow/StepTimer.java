@@ -7,15 +7,22 @@ package dev.vatline.kernel.flow;
  */
 public final class StepTimer {
     private static final int TURNS_TO_INTAKE = 2;
-    private static final long LONGEST_NANOS = 20_000_000;
+
+    /** One long gap may have been a pause of the whole process, so a step is longer than this only after two in a row. */
+    static final long LONG_NANOS = 20_000_000;
+
+    static final long LONGEST_NANOS = 200_000_000;
 
     private long endNanos;
+    private long lastOtherNanos;
     private boolean isBehind;
 
     /** Returns how long other things have kept a kernel that is behind from its work. */
     public long start(long nowNanos) {
         long otherNanos = isBehind ? nowNanos - endNanos : 0;
-        endNanos = nowNanos + Math.clamp(TURNS_TO_INTAKE * otherNanos, Costs.QUANTUM_NANOS, LONGEST_NANOS);
+        long mostNanos = Math.clamp(TURNS_TO_INTAKE * lastOtherNanos, LONG_NANOS, LONGEST_NANOS);
+        endNanos = nowNanos + Math.clamp(TURNS_TO_INTAKE * otherNanos, Costs.QUANTUM_NANOS, mostNanos);
+        lastOtherNanos = otherNanos;
         return otherNanos;
     }
 

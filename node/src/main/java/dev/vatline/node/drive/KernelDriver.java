@@ -316,8 +316,8 @@ public final class KernelDriver {
                 wakeWithin(gatherNanos);
             }
         }
-        hasMoreWork |= pressure.portion.stepEnded();
-        hasMoreWork |= pressure.clientPortion.stepEnded();
+        hasMoreWork |= pressure.portion.stepEnded(pressure.clock);
+        hasMoreWork |= pressure.clientPortion.stepEnded(pressure.clock);
         hasMoreWork |= !heldBack.isEmpty() && hasRoom() && resumeClients();
         if (hasMoreWork) {
             queueStep();

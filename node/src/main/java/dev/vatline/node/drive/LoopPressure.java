@@ -25,10 +25,10 @@ final class LoopPressure implements Pressure {
     /** For clients' large packets. */
     final Portion clientPortion = new Portion();
 
-    private final LongSupplier clock;
-    private final BooleanSupplier isLogStrained;
+    final LongSupplier clock;
 
-    /** Only clients wait for a link. Vats that did would leave mail unread, and so hold up the links into this kernel. */
+    private final BooleanSupplier isLogStrained;
+    private final BooleanSupplier isLinkBehind;
     private final BooleanSupplier isLogOrLinkStrained;
 
     private final Leadership leadership;
@@ -42,13 +42,14 @@ final class LoopPressure implements Pressure {
     LoopPressure(Loop loop, Leadership leadership, Kernel kernel, Map<Long, KernelDriver.Client> clients) {
         clock = loop::steadyNanos;
         isLogStrained = leadership::isStrained;
+        isLinkBehind = kernel::isLinkBehind;
         isLogOrLinkStrained = () -> leadership.isStrained() || kernel.isLinkBehind();
         this.leadership = leadership;
         this.clients = clients;
     }
 
     boolean admitsLargePacket() {
-        return clientPortion.hasRoom(clock, isLogOrLinkStrained);
+        return clientPortion.hasRoom(clock, isLogOrLinkStrained, isLinkBehind);
     }
 
     void sealed(List<Output> outputs) {
@@ -86,7 +87,7 @@ final class LoopPressure implements Pressure {
 
     @Override
     public boolean admitsHeavyWork() {
-        return portion.hasRoom(clock, isLogStrained);
+        return portion.hasRoom(clock, isLogStrained, isLinkBehind);
     }
 
     @Override
