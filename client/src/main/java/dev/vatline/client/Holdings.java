@@ -30,6 +30,8 @@ final class Holdings {
      */
     private static final int CLAIMS_BETWEEN_COLLECTIONS = 250_000;
 
+    private static final int MOST_SEARCHED_CLAIMS = 64;
+
     private record Debt(Act.Release release, long afterRequest) {}
 
     private final Scope scope;
@@ -162,6 +164,20 @@ final class Holdings {
                 System.gc();
             }
         }
+    }
+
+    /** Whether a resolution or a call may come. A client with many names is taken to expect one, to spare the search. */
+    boolean expectsNews() {
+        if (claims.size() > MOST_SEARCHED_CLAIMS) {
+            return true;
+        }
+        for (Held.Claim claim : claims.values()) {
+            Held held = claim.get();
+            if (held != null && (held.export != null || (Names.isPromise(claim.kernelName) && held.outcome() == null))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     int debtCount() {

@@ -126,8 +126,9 @@ final class Line implements Connection.Listener {
         pulse.progressed();
     }
 
-    void tick() {
-        if (connection == null) {
+    /** @param isIdle whether the session waits for nothing */
+    void tick(boolean isIdle) {
+        if (connection == null || (isIdle && pulse.skipsIdleTick())) {
             return;
         }
         switch (pulse.tick(connection.backlogBytes())) {

@@ -13,6 +13,9 @@ final class Pulse {
     /** A process's first handshake loads and interprets all of TLS. */
     private static final int TICKS_FOR_FIRST_HANDSHAKE = 30;
 
+    /** Thousands of idle clients would otherwise take most of a slow node's time with their pings. */
+    private static final int IDLE_SLOWDOWN = 20;
+
     private static final int TICKS_TO_TRUST = 100;
     private static final int MAX_ROUND_TRIP_TICKS = 10;
     private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
@@ -30,6 +33,7 @@ final class Pulse {
 
     private boolean everWelcomed;
     private boolean welcomed;
+    private int idleTicks;
     private int age;
     private int quiet;
     private int roundTripTicks;
@@ -65,6 +69,12 @@ final class Pulse {
         silences = 0;
     }
 
+    /** A client that waits for nothing need not notice a silence soon, so it counts only some of its ticks. */
+    boolean skipsIdleTick() {
+        idleTicks = (idleTicks + 1) % IDLE_SLOWDOWN;
+        return idleTicks != 0;
+    }
+
     Verdict tick(long backlogBytes) {
         age = Math.min(age + 1, TICKS_TO_TRUST << MAX_SILENCE_DOUBLINGS);
         quiet = lastBacklogBytes - backlogBytes >= PROGRESS_BYTES ? 0 : quiet + 1;
@@ -84,6 +94,6 @@ final class Pulse {
         if (age >= TICKS_TO_TRUST && quiet <= 1) {
             silences = 0;
         }
-        return quiet > 0 && quiet % TICKS_BEFORE_PING == 0 ? Verdict.PING : Verdict.WAIT;
+        return quiet == TICKS_BEFORE_PING ? Verdict.PING : Verdict.WAIT;
     }
 }

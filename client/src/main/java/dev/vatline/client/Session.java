@@ -255,7 +255,7 @@ final class Session implements Line.Owner {
         if (mayDoze) {
             return;
         }
-        line.tick();
+        line.tick(attached && outbox.isEmpty() && !scope.holdings.expectsNews());
         if (mayChooseAgain() && ++ticksUnattached >= ticksToChooseAgain) {
             chooseAgain();
         }

@@ -51,6 +51,16 @@ class ReconnectTest extends ClientTestBase {
     }
 
     @Test
+    void anIdleClientSeldomPingsAndASilentLeaderStillCostsItAboutASecond() {
+        world.run(Duration.ofSeconds(1));
+        long packetsBefore = process.host().packetsSent();
+        world.run(Duration.ofMinutes(2));
+
+        assertThat(process.host().packetsSent() - packetsBefore).isBetween(4L, 25L);
+        assertThat(millisLostTo(SimulatedNode::pause)).isLessThan(1500);
+    }
+
+    @Test
     void anAttachFromAnAbandonedConnectionDoesNotStrandTheLiveOne() {
         AtomicBoolean first = new AtomicBoolean(true);
         Dialer dialer = (address, loop, listener) -> first.getAndSet(false)
