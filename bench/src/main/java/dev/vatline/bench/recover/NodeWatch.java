@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** Asks for the cluster's status a few times a second, and keeps what it says of one node and of the kernels' terms. */
 final class NodeWatch implements AutoCloseable {
@@ -20,9 +21,10 @@ final class NodeWatch implements AutoCloseable {
 
     /**
      * @param turns by all of the node's processes since the watch began
-     * @param isWell whether its replicas have caught up, and it leads what the map prefers it to
+     * @param isReady whether all its replicas take their part in commits
+     * @param isLeading whether it also leads what the map prefers it to
      */
-    private record Reading(long nanos, long turns, boolean isWell) {}
+    private record Reading(long nanos, long turns, boolean isReady, boolean isLeading) {}
 
     private final int nodes;
     private final int node;
@@ -48,10 +50,18 @@ final class NodeWatch implements AutoCloseable {
         return (to.turns - from.turns) * 1e9 / (to.nanos - from.nanos);
     }
 
-    synchronized OptionalLong wellSince(long nanos) {
+    OptionalLong readySince(long nanos) {
+        return first(Reading::isReady, nanos);
+    }
+
+    OptionalLong leadingSince(long nanos) {
+        return first(Reading::isLeading, nanos);
+    }
+
+    private synchronized OptionalLong first(Predicate<Reading> holds, long nanos) {
         return readings.stream()
                 .skip(indexAt(nanos))
-                .filter(Reading::isWell)
+                .filter(holds)
                 .mapToLong(Reading::nanos)
                 .findFirst();
     }
@@ -94,10 +104,10 @@ final class NodeWatch implements AutoCloseable {
             // A new process counts from zero.
             turns += reported < reportedTurns ? reported : reported - reportedTurns;
             reportedTurns = reported;
-            boolean isWell = health.isEven()
+            boolean isReady = !report.replicas().isEmpty()
                     && report.replicas().stream()
                             .allMatch(replica -> replica.unreadiness().isEmpty());
-            readings.add(new Reading(System.nanoTime(), turns, isWell));
+            readings.add(new Reading(System.nanoTime(), turns, isReady, isReady && health.isEven()));
         }
     }
 

@@ -44,6 +44,9 @@ public final class RecoverBench {
     /** The most popular account is in the first kernel. */
     private static final int HOT_KERNEL = 0;
 
+    /** The node must work its backlog off itself. Moving work away from it has a benchmark of its own. */
+    private static final String FIXED_PLACEMENT = "[tuning]\nbalance = false\n";
+
     private static final double SHARE_OF_CAPACITY = 0.55;
 
     private static final Duration CALM = Duration.ofSeconds(15);
@@ -72,7 +75,7 @@ public final class RecoverBench {
 
     public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
         ClusterPlan plan = ChainBench.plan(settings.nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
-                .javaOptions(javaOptions);
+                .settings(FIXED_PLACEMENT).javaOptions(javaOptions);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             return new RecoverBench(settings, cluster, progress).run();
@@ -107,7 +110,8 @@ public final class RecoverBench {
             figures.put("p99_before_ms", usualMillis)
                     .put("turns_before_per_s", turnsBefore)
                     .put("recovery_s", ChainLog.secondsBetween(healedNanos, usualNanos))
-                    .put("rejoin_s", ChainLog.secondsBetween(healedNanos, watch.wellSince(healedNanos)))
+                    .put("rejoin_s", ChainLog.secondsBetween(healedNanos, watch.readySince(healedNanos)))
+.put("leading_s", ChainLog.secondsBetween(healedNanos, watch.leadingSince(healedNanos)))
                     .put("elections", (double) watch.elections())
                     .put("backlog_goodput_share", watch.turnsPerSecond(healedNanos, endNanos) / turnsBefore)
                     .put("worst_ms", chains.between(faultNanos, endNanos).millisAt(100));
@@ -142,9 +146,9 @@ public final class RecoverBench {
         OptionalLong usualNanos = OptionalLong.empty();
         while (usualNanos.isEmpty() && System.nanoTime() - healedNanos < settings.patience.toNanos()) {
             OpenLoop.sleep(Duration.ofSeconds(1));
-            OptionalLong wellNanos = watch.wellSince(healedNanos);
-            if (wellNanos.isPresent()) {
-                usualNanos = chains.usualSince(wellNanos.getAsLong(), usualMillis, LASTING);
+            OptionalLong leadingNanos = watch.leadingSince(healedNanos);
+            if (leadingNanos.isPresent()) {
+                usualNanos = chains.usualSince(leadingNanos.getAsLong(), usualMillis, LASTING);
             }
         }
         return usualNanos;
