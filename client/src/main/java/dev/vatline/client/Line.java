@@ -196,7 +196,8 @@ final class Line implements Connection.Listener {
                     lost(reason);
                 }
             }
-            case FromNode.Pong _, FromNode.Outsider _, FromNode.Administered _ -> {}
+            case FromNode.Pong(int idleSlowdown) -> pulse.slowIdleTicks(idleSlowdown);
+            case FromNode.Outsider _, FromNode.Administered _ -> {}
         }
     }
 

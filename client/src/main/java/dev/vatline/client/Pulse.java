@@ -13,9 +13,6 @@ final class Pulse {
     /** A process's first handshake loads and interprets all of TLS. */
     private static final int TICKS_FOR_FIRST_HANDSHAKE = 30;
 
-    /** Thousands of idle clients would otherwise take most of a slow node's time with their pings. */
-    private static final int IDLE_SLOWDOWN = 20;
-
     private static final int TICKS_TO_TRUST = 100;
     private static final int MAX_ROUND_TRIP_TICKS = 10;
     private static final int MAX_HANDSHAKE_DOUBLINGS = 3;
@@ -33,6 +30,7 @@ final class Pulse {
 
     private boolean everWelcomed;
     private boolean welcomed;
+    private int idleSlowdown = 1;
     private int idleTicks;
     private int age;
     private int quiet;
@@ -69,9 +67,13 @@ final class Pulse {
         silences = 0;
     }
 
-    /** A client that waits for nothing need not notice a silence soon, so it counts only some of its ticks. */
+    void slowIdleTicks(int slowdown) {
+        idleSlowdown = Math.max(1, slowdown);
+    }
+
+    /** A client that waits for nothing counts only some of its ticks, if its node has many clients. */
     boolean skipsIdleTick() {
-        idleTicks = (idleTicks + 1) % IDLE_SLOWDOWN;
+        idleTicks = (idleTicks + 1) % idleSlowdown;
         return idleTicks != 0;
     }
 

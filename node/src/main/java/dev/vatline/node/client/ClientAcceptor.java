@@ -1,5 +1,7 @@
 package dev.vatline.node.client;
 
+import dev.vatline.kernel.flow.Pings;
+import dev.vatline.platform.wire.FromNode;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -56,6 +58,10 @@ public final class ClientAcceptor implements Acceptor {
         LoopClients first = loops.getFirst();
         connection.moveTo(first.loop, new ClientPort(this, self, first, connection, token).welcome(mapVersion));
         connection.admit();
+    }
+
+    FromNode.Pong pong() {
+        return new FromNode.Pong(Pings.idleSlowdown(connected.get()));
     }
 
     void left() {

@@ -40,7 +40,7 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
                 isGreeted = true;
                 greet(hello);
             } else if (message instanceof ToNode.Ping) {
-                connection.send(new FromNode.Pong().encode());
+                connection.send(acceptor.pong().encode());
             } else {
                 refused(Cause.MALFORMED, ClientPort.outOfTurn(message));
             }
@@ -74,7 +74,7 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
     @Override
     public boolean keepsWaiting() {
         if (!isOver) {
-            connection.send(new FromNode.Pong().encode());
+            connection.send(acceptor.pong().encode());
         }
         return !isOver;
     }

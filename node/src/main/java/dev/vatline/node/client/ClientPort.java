@@ -279,7 +279,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
 
     private void pong() {
         if (connection.backlogBytes() < PONG_BACKLOG_BYTES) {
-            send(new FromNode.Pong());
+            send(acceptor.pong());
         }
     }
 

@@ -45,7 +45,8 @@ public sealed interface FromNode {
     /** From the attached kernel: a list of {@code ToClient} messages. */
     record Packet(byte[] bytes) implements FromNode {}
 
-    record Pong() implements FromNode {}
+    /** The node is alive. A client that waits for nothing should ping {@code idleSlowdown} times more seldom than usual. */
+    record Pong(int idleSlowdown) implements FromNode {}
 
     /** What a node that is not in the map has in its own configuration. A {@link Refused} follows. */
     record Outsider(String name, String region) implements FromNode {}
@@ -65,7 +66,7 @@ public sealed interface FromNode {
             case Refused refused -> out.tag(0).text(refused.cause.name()).text(refused.message);
             case Welcome welcome -> out.tag(1).number(welcome.node).optional(welcome.map, ClusterMap::write);
             case Packet _ -> throw new AssertionError();
-            case Pong _ -> out.tag(3);
+            case Pong(int idleSlowdown) -> out.tag(3).number(idleSlowdown);
             case Administered(long id, byte[] reply) -> out.tag(4).number(id).bytes(reply);
             case MapChanged(ClusterMap map) -> map.write(out.tag(5));
             case Outsider(String name, String region) -> out.tag(7).text(name).text(region);
@@ -82,7 +83,7 @@ public sealed interface FromNode {
         return Decoder.whole(packet, in -> switch (in.tag()) {
             case 0 -> new Refused(ClusterMap.constant(Cause.class, in), in.text());
             case 1 -> new Welcome(in.count(), in.optional(ClusterMap::read));
-            case 3 -> new Pong();
+            case 3 -> new Pong(in.count());
             case 4 -> new Administered(in.number(), in.bytes());
             case 5 -> new MapChanged(ClusterMap.read(in));
             case 6 -> new Redirect(in.count() - 1);

@@ -51,12 +51,15 @@ class ReconnectTest extends ClientTestBase {
     }
 
     @Test
-    void anIdleClientSeldomPingsAndASilentLeaderStillCostsItAboutASecond() {
-        world.run(Duration.ofSeconds(1));
+    void idleClientsOfACrowdedNodePingLessAndASilentLeaderStillCostsAboutASecond() {
+        Stream.generate(() -> world.clientProcess("idle " + world.hosts().size(), "east", options -> options.onKernel(client.kernel())))
+                .limit(450)
+                .forEach(idle -> idle.client().awaitSaved());
+        world.run(Duration.ofSeconds(2));
         long packetsBefore = process.host().packetsSent();
-        world.run(Duration.ofMinutes(2));
+        world.run(Duration.ofSeconds(9));
 
-        assertThat(process.host().packetsSent() - packetsBefore).isBetween(4L, 25L);
+        assertThat(process.host().packetsSent() - packetsBefore).isBetween(8L, 12L);
         assertThat(millisLostTo(SimulatedNode::pause)).isLessThan(1500);
     }
 
