@@ -4,7 +4,6 @@ import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
 import dev.vatline.bench.load.Nodes;
 import dev.vatline.bench.load.OpenLoop;
-import dev.vatline.bench.overload.Bystanders;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.ClusterPlan;
@@ -36,7 +35,6 @@ public final class HogBench {
             boolean crash,
             long seed) {}
 
-    private static final Duration CALM = Duration.ofSeconds(2);
     private static final int STATE_IN_HEAPS = 10;
 
     private final Settings settings;
@@ -61,23 +59,23 @@ public final class HogBench {
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             ClientOptions options = cluster.clientOptions("eu").onKernel(0);
             try (Client client = Client.connect(options);
-                    Client outsider = Client.connect(options)) {
-                var _ = client.ended().thenRun(outsider::abort);
+                    BystanderProcess bystanders = new BystanderProcess(cluster)) {
+                var _ = client.ended().thenRun(bystanders::close);
                 var bench = new HogBench(
                         settings, new Sty(cluster, options, client, caps.valueBytes(), settings.seed), progress);
-                return Nodes.whileAlive(cluster, client, () -> bench.measure(new Bystanders(outsider)));
+                return Nodes.whileAlive(cluster, client, () -> bench.measure(bystanders));
             }
         }
     }
 
-    private Figures measure(Bystanders bystanders) {
+    private Figures measure(BystanderProcess bystanders) {
         Runnable round = round();
         boolean repeats = settings.length.isPositive() && settings.kind != Kind.STATE && settings.kind != Kind.ENDING;
         if (repeats) {
             progress.accept("warming up");
             round.run();
         }
-        List<Latencies> alone = bystanders.alone(CALM);
+        List<Latencies> alone = bystanders.alone();
         progress.accept("timing");
         if (settings.crash) {
             Thread.ofVirtual().start(() -> {
@@ -85,7 +83,6 @@ public final class HogBench {
                 sty.cluster.nodes().getLast().restart();
             });
         }
-        List<Latencies> beside = bystanders.beside(() -> {
             long startNanos = System.nanoTime();
             int rounds = 0;
             do {
@@ -93,7 +90,7 @@ public final class HogBench {
                 rounds++;
             } while (repeats && System.nanoTime() - startNanos < settings.length.toNanos());
             sty.figures.put("rounds", rounds).put("round_s", (System.nanoTime() - startNanos) / 1e9 / rounds);
-        });
+        List<Latencies> beside = bystanders.sinceAlone();
         int worst = IntStream.range(0, sty.kernels)
                 .boxed()
                 .max(Comparator.comparingDouble(kernel ->
