@@ -173,7 +173,8 @@ final class Holdings {
         }
         for (Held.Claim claim : claims.values()) {
             Held held = claim.get();
-            if (held != null && (held.export != null || (Names.isPromise(claim.kernelName) && held.outcome() == null))) {
+            if (held != null
+                    && (held.export != null || (Names.isPromise(claim.kernelName) && held.outcome() == null))) {
                 return true;
             }
         }

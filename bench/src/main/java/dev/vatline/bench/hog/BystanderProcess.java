@@ -29,7 +29,8 @@ public final class BystanderProcess implements AutoCloseable {
     BystanderProcess(LocalCluster cluster) {
         try {
             process = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
                             "--enable-native-access=ALL-UNNAMED",
                             "-Xmx128m",
                             "-Djava.library.path=" + System.getProperty("java.library.path"),

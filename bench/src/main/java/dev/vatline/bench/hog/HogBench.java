@@ -83,13 +83,13 @@ public final class HogBench {
                 sty.cluster.nodes().getLast().restart();
             });
         }
-            long startNanos = System.nanoTime();
-            int rounds = 0;
-            do {
-                round.run();
-                rounds++;
-            } while (repeats && System.nanoTime() - startNanos < settings.length.toNanos());
-            sty.figures.put("rounds", rounds).put("round_s", (System.nanoTime() - startNanos) / 1e9 / rounds);
+        long startNanos = System.nanoTime();
+        int rounds = 0;
+        do {
+            round.run();
+            rounds++;
+        } while (repeats && System.nanoTime() - startNanos < settings.length.toNanos());
+        sty.figures.put("rounds", rounds).put("round_s", (System.nanoTime() - startNanos) / 1e9 / rounds);
         List<Latencies> beside = bystanders.sinceAlone();
         int worst = IntStream.range(0, sty.kernels)
                 .boxed()

@@ -75,7 +75,8 @@ public final class RecoverBench {
 
     public static Figures run(Settings settings, List<String> javaOptions, Consumer<String> progress) {
         ClusterPlan plan = ChainBench.plan(settings.nodes, Conditions.NONE.withDelayMillis(PeakRun.DELAY_MILLIS))
-                .settings(FIXED_PLACEMENT).javaOptions(javaOptions);
+                .settings(FIXED_PLACEMENT)
+                .javaOptions(javaOptions);
         progress.accept("starting " + plan.describe());
         try (LocalCluster cluster = LocalCluster.start(plan)) {
             return new RecoverBench(settings, cluster, progress).run();
@@ -111,7 +112,7 @@ public final class RecoverBench {
                     .put("turns_before_per_s", turnsBefore)
                     .put("recovery_s", ChainLog.secondsBetween(healedNanos, usualNanos))
                     .put("rejoin_s", ChainLog.secondsBetween(healedNanos, watch.readySince(healedNanos)))
-.put("leading_s", ChainLog.secondsBetween(healedNanos, watch.leadingSince(healedNanos)))
+                    .put("leading_s", ChainLog.secondsBetween(healedNanos, watch.leadingSince(healedNanos)))
                     .put("elections", (double) watch.elections())
                     .put("backlog_goodput_share", watch.turnsPerSecond(healedNanos, endNanos) / turnsBefore)
                     .put("worst_ms", chains.between(faultNanos, endNanos).millisAt(100));

@@ -80,8 +80,8 @@ public final class Grants {
     }
 
     /** How far past its window a link may go for its light flows. Later grants pay that back first. */
-    public long overdraftBytes() {
-        return allowanceBytes() + mostGrantBytes;
+    public long overdraftBytes(boolean isBesideHeavyFlows) {
+        return allowanceBytes() + (isBesideHeavyFlows ? mostGrantBytes : 0);
     }
 
     public Share open(int peer) {
@@ -93,7 +93,7 @@ public final class Grants {
     public void used(Share share, long bytes, long wantedBytes, long nowMillis) {
         share.wantedBytes = wantedBytes;
         long targetBytes = targetBytes(share);
-        long mostOwedBytes = overdraftBytes() + mostGrantBytes;
+        long mostOwedBytes = overdraftBytes(true) + mostGrantBytes;
         setWindow(share, Math.clamp(share.windowBytes - bytes, -mostOwedBytes, targetBytes), nowMillis);
         if (!share.isInLine && share.windowBytes < targetBytes - Math.min(targetBytes / 4, mostGrantBytes)) {
             share.isInLine = true;

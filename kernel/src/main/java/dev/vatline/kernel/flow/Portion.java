@@ -47,7 +47,8 @@ public final class Portion {
      */
     public boolean hasRoom(LongSupplier nanos, BooleanSupplier isStrained, BooleanSupplier isLinkBehind) {
         if (phase == Phase.COMMITTING) {
-            boolean waits = awaitedBatches > 0 || (sealedCostNanos >= sizeNanos + OVERSIZED_NANOS && isLinkBehind.getAsBoolean());
+            boolean waits = awaitedBatches > 0
+                    || (sealedCostNanos >= sizeNanos + OVERSIZED_NANOS && isLinkBehind.getAsBoolean());
             long restNanos = isStrained.getAsBoolean()
                     ? Math.max(STRAINED_REST_NANOS, STRAINED_SLOWDOWN * sealedCostNanos)
                     : waits ? sealedCostNanos : 0;

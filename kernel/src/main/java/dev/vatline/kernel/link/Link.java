@@ -218,7 +218,7 @@ final class Link {
             Chunk chunk = outbox.takeChunk(queue, isInTurn);
             chunks.add(chunk);
             flight.add(lastSent + 1, nowMillis, chunk);
-            isOverdrawn = flight.cost() >= windowBytes + grants.overdraftBytes();
+            isOverdrawn = flight.cost() >= windowBytes + grants.overdraftBytes(outbox.unsent.hasOwn());
             if (queue != SendQueue.SHARED) {
                 pacer.sent(chunk.cost(), nowMillis);
             }
@@ -231,9 +231,9 @@ final class Link {
         return !outbox.unsent.isEmpty() && hasRoom() && pacer.isReady(nowMillis);
     }
 
-    /** Light flows may borrow from later grants while heavy ones wait for the window, or they would wait for a round trip. */
+    /** Light flows may borrow from later grants when heavy ones have used the window, or they would wait for a round trip. */
     private boolean maySendShared() {
-        return outbox.unsent.hasShared() && (hasRoom() || (outbox.unsent.hasOwn() && !isOverdrawn));
+        return outbox.unsent.hasShared() && (hasRoom() || (!isOverdrawn && outbox.unsent.isSharedLight()));
     }
 
     private boolean hasRoom() {

@@ -140,6 +140,11 @@ final class SendQueue {
         return !own.isEmpty();
     }
 
+    /** Whether the shared queue holds only light flows' frames, and not a backlog that nobody has sorted. */
+    boolean isSharedLight() {
+        return hasOwn() || shared.cost <= lightCost;
+    }
+
     boolean hasShared() {
         return !shared.runs.isEmpty();
     }

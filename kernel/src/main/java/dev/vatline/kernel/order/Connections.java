@@ -232,7 +232,8 @@ public final class Connections {
     /** Whether a connection that is past its window waits for something that will catch up by itself. */
     private boolean isAhead(long vat, int connection, int kernel) {
         Connection row = connections.peek(vat, connection);
-        return isAheadOfItsOwn(vat, connection, kernel) || (row != null && row.window.bytes(caps.softBytes(), store.timeMillis()) < caps.softBytes());
+        return isAheadOfItsOwn(vat, connection, kernel)
+                || (row != null && row.window.bytes(caps.softBytes(), store.timeMillis()) < caps.softBytes());
     }
 
     /** Whether a source has a long queue of its own in this kernel: for a link, or of answers to read. */

@@ -1,7 +1,6 @@
 package dev.vatline.node.client;
 
 import dev.vatline.kernel.flow.Pings;
-import dev.vatline.platform.wire.FromNode;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -11,6 +10,7 @@ import dev.vatline.node.map.TokenCheck;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.FromNode.Cause;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

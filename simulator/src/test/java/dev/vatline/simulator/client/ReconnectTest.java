@@ -52,7 +52,8 @@ class ReconnectTest extends ClientTestBase {
 
     @Test
     void idleClientsOfACrowdedNodePingLessAndASilentLeaderStillCostsAboutASecond() {
-        Stream.generate(() -> world.clientProcess("idle " + world.hosts().size(), "east", options -> options.onKernel(client.kernel())))
+        Stream.generate(() -> world.clientProcess(
+                        "idle " + world.hosts().size(), "east", options -> options.onKernel(client.kernel())))
                 .limit(450)
                 .forEach(idle -> idle.client().awaitSaved());
         world.run(Duration.ofSeconds(2));

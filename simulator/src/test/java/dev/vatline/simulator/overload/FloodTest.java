@@ -111,6 +111,18 @@ class FloodTest {
         assertThat(worstNanos.get() / 1_000_000).isBetween(80L, 80L + 30);
     }
 
+    /** It has all left, so no flow has a queue of its own, and the next grant is a round trip away. */
+    @Test
+    void aBurstThatJustFillsTheAllowanceDoesNotHoldABystanderBack() {
+        Waterworks works = new Waterworks(Caps.DEFAULT);
+        Flooder bystander = works.pumpOn(0);
+        Sink quiet = works.sinkOn(1);
+
+        works.pumpOn(0).flood(works.sinkOn(1), new Flood(11, 100_000, 11));
+
+        assertBarelyDelayed(works, bystander, quiet);
+    }
+
     @Test
     void aFloodOfAnswersDelaysABystanderByLessThanFiftyMilliseconds() {
         Waterworks works = new Waterworks(Caps.DEFAULT);
