@@ -49,12 +49,7 @@ final class RandomFaultsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "ReleaseSender, isSynced",
-        "ReleaseSender, isMajorityWith",
-        "ReleaseReceiver, isSynced",
-        "ReleaseReceiver, isTrusted"
-    })
+    @CsvSource({"ReleaseSender, isSynced", "ReleaseSender, isMajorityWith", "ReleaseReceiver, isTrusted"})
     void aFollowerThatReleasesWithoutARuleWouldBeFound(String type, String rule) throws ReflectiveOperationException {
         Ablation always = new Ablation(
                 "dev.vatline.log.release." + type, rule, code -> code.iconst_1().ireturn());

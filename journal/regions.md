@@ -1,0 +1,107 @@
+# Surviving a region with no extra round trip
+
+**The problem.** With a replica in each of three regions, a commit takes 80 ms, and every hop waited for one. A ten-hop chain with a
+floor of 440 ms had a p99 of 1,454 ms. The other placement was quick, and lost its kernels with their region.
+
+Figures for real processes are `bench chain --spread --load peak` with six nodes and the generator on six cores of a busy virtual machine.
+The nodes used about two thirds of those cores, so every figure includes waits for a processor. The others are from the simulator.
+
+## The follower releases the packet
+
+The leader learns of a commit after a round trip, but a follower learns of it after half of one: when it syncs a batch that the leader
+has synced. So the follower in the destination's region passes the packet on. Nothing is ever taken back.
+
+| Choice | Why |
+|---|---|
+| Packets go in a message of their own, after the leader's sync | The entries still leave at once, so the two syncs overlap, and Raft's messages and the log's files are unchanged. Holding the entries back would save a packet and add a sync to each hop. That was not built. |
+| The leader chooses the route, and the follower only relays | The receiver sees the leader as the sender, as it does through a funnel. Waiting, asking and sending again stay in one place. |
+| The leader takes a packet back 100 to 200 ms after its commit | Only if that follower has not synced the batch. One that is half a second behind gets no more packets. |
+| A follower that cannot reach its neighbour sends the packet back through the leader | Otherwise every retry would take the same broken way. |
+
+**Old disks.** A leader syncs a batch, sends it, and restarts on an old disk. A follower answers its rejoin check, and only then reads the
+batch and releases its packet. The old leader can now help elect the replica that lacks the batch. The first plan was for appends to quote
+the check's nonce. But a follower forgets which checks it has answered when it reopens its disk. So the follower issues the token instead, and
+replaces it whenever it answers a check. Having forgotten then means trusting nothing.
+
+**Two regions in every commit.** With one region lost and the leader moving, two of the three voters are in one region, and were a
+majority. A commit now also needs a copy in another region, and the last voter there is never removed for its silence.
+
+## The preview
+
+The last hop still cost a commit: 203 ms in the simulator for a call whose path takes 120. An outcome that comes from another kernel has committed there,
+so the session sends it at once, and the numbered event later.
+
+The plan had requests that use a previewed reference wait at the session. They need not: on the same connection, the leader that sent the preview
+has the reference already. Only after a new connection does the client hold its requests, until the numbered events have come. The kernel stores nothing new.
+The client also keeps the order, since each preview has its event's number. An outcome is not previewed if it contains a promise that has settled, is over 16 KiB, or is an object of the session's own kernel.
+
+## Loss
+
+All of a kernel's traffic to a region now shares one connection, at 500 or more packets a second. At 1% loss that is held up a third of the time. While
+loss is seen, further connections each carry the whole stream, and are written in turn.
+
+| `far` at 1% loss: median, p99 | Injected | Real | Packets and bytes a call |
+|---|---|---|---|
+| No loss | 464, 506 | | 4.5, 2,075 |
+| Two more connections, 4 ms apart | 533, 685 | 521, 658 | 5.5, 5,616 |
+| **Four more, 2 ms apart** | 493, 589 | 517, 609 | 7.3, 6,225 |
+
+A model of the injected wire chose between these. For a stream of 1 MB a second, it put the chain's p99 at 701 ms over its floor with no copies, 268 with two
+connections and 119 with four. Striping each message over three of eight connections gave 124, and would need a buffer to restore the order. We had expected two copies to do, by counting
+writes where the wire loses segments. A stream of more than 2 MiB a second is not copied, so loss still hurts a kernel at several times the peak.
+
+## A destroyed region
+
+The worst chain over its floor, in the simulator, with machines that go silent:
+
+| | 9 nodes | 75 nodes |
+|---|---|---|
+| A new leader tells the nodes that it is connected to | 1,904 ms | 2,360 ms |
+| **Its followers tell their regions too** | | 1,770 ms |
+
+The first row was a surprise. Kernels no longer connect across regions, so the news reached few, and each hop paid a second to find a leader. About 1,400 ms of what is left is the election.
+Until the region is back, such a chain takes 370 ms more, because its hops then stay in one region.
+
+Two cases still need an operator, and neither loses anything. A second node restarts in the five seconds before the lost one has lost its vote: its disk might be old. Or the region is lost in the
+moment when a move gives it two of four voters.
+
+## Do the runs notice?
+
+Each rule was removed in turn. The log's runs check every released packet against every later leader.
+
+| Removed | Runs that fail, of 1,000 |
+|---|---|
+| The leader's own sync | 7 of the log's |
+| The follower's sync | 17 of the log's, 6 of the whole cluster's |
+| The two being a majority | 73 of the log's |
+| The token | 10 of the log's, with a fault aimed at it |
+| The follower still being in the leader's term | None. It takes figure 8 of the Raft paper and a late packet, and has a named test. |
+| Previewing only what another kernel committed | 7 of the cluster's |
+| Holding requests after a new connection | 2 of the cluster's, and a named test |
+| The backup's stamp on a released packet | None, since few runs finish a backup. All three of `CutTest`'s spread seeds fail. |
+
+With every rule, 20,000 seeds of `sim --spread` and 10,000 of the log's runs with regions are clean. An earlier 20,000 had two failures, both of the harness: it judged a run while a client was
+between connections, and it killed a node while another was stalled.
+
+## Running ahead within a region: not kept
+
+A hop between two kernels of one region still costs 80 ms. To avoid it, a leader would send such packets before they commit, and the receiver's batch would
+be final only once the sender's is. Commit dd200de has that much, for timing: early packets, needs, and notices between the followers in each region.
+It stores no needs and cannot cancel a batch, so it is unsafe at any change of leader, and it could not be timed under faults.
+
+| Median, p99 in ms | `far` as it is | Running ahead | `near` as it is | Running ahead |
+|---|---|---|---|---|
+| Simulated, 30 nodes | 450, 452 | 450, 452 | 728, 811 | 84, 86 |
+| One disk syncs in 20 to 40 ms | 477, 602 | 595, 744 | 729, 867 | 128, 196 |
+| One node stops for 100 ms each second | 450, 534 | 450, 538 | 729, 883 | 84, 168 |
+| Real processes | 473, 519 | 463, 490 | 858, 918 | 98, 157 |
+| With 1% loss injected | 504, 567 | 517, 689 | | 107, 335 |
+
+The real rows are single runs, and two runs of the same build differ by 30 ms at p99. Running ahead also took half as many packets again, 6.5 a call against 4.3.
+
+So it does reach the aim for `near` when all is well, and it misses the aim for `far` under loss, because every kernel of a region soon waits for the slowest
+follower of any. To keep it, it would have to switch itself off, and to be safe it would need stored needs, cancelled stretches that outlive checkpoints, and links
+that acknowledge only what is final. None of that is built, so `near` under `spread` misses its aim of 160 ms by far.
+
+One idea was not tried. A follower could leave a batch out of its log until its needs are final. Committed would then mean final, and no log would hold a
+cancelled batch. Only a leader's own disk would, and it would have to drop those at its rejoin check.
