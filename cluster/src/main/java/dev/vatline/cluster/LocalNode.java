@@ -232,14 +232,18 @@ public final class LocalNode {
 
     /** The last line that the node printed, which says why if it gave up. */
     public String lastWords() {
+        return lastLines().stream().reduce("it printed nothing", (_, later) -> later);
+    }
+
+    private List<String> lastLines() {
         try (var log = Files.newInputStream(logFile())) {
             log.skipNBytes(Math.max(0, Files.size(logFile()) - (64 << 10)));
             return new String(log.readAllBytes(), StandardCharsets.UTF_8)
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("\t"))
-                    .reduce("it printed nothing", (_, later) -> later);
-        } catch (IOException unreadable) {
-            return "it has no log";
+                    .toList();
+ } catch (IOException unreadable) {
+ return List.of("it has no log");
         }
     }
 
@@ -248,15 +252,16 @@ public final class LocalNode {
         retired = true;
     }
 
+    /** A node that has been drained or abandoned ends as soon as it hears of that, which is no failure. */
     void requireRunning() {
-        if (!isRunning()) {
+        if (!isRunning() && lastLines().stream().noneMatch(line -> line.contains("has been removed from its cluster"))) {
             throw new IllegalStateException(name() + " has stopped: " + lastWords());
         }
     }
 
     private boolean isListening() {
         requireRunning();
-        return Ports.answers(address);
+        return !isRunning() || Ports.answers(address);
     }
 
     private void releaseBrake() {

@@ -1,5 +1,8 @@
 package dev.vatline.oracle;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.Optional;
 import dev.vatline.oracle.Violation.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,6 +98,9 @@ final class Order {
     private final Map<String, View> views = new HashMap<>();
     private final Map<Event, Fork> forks = new HashMap<>();
 
+    /** Objects that some vat has renewed. It may hold or pass a settled promise that no longer follows its resolver's lost sends. */
+    private final Set<Ref> renewed = new HashSet<>();
+
     private Order(Facts facts, Consumer<Violation> violations) {
         this.facts = facts;
         this.violations = violations;
@@ -129,7 +135,8 @@ final class Order {
                                 : refs.stream().filter(Ref::isPromise).toList());
             case Event.Awaited awaited -> view.hold(awaited.id(), awaited.promises());
             case Event.Woken(String id, List<Ref> _) -> view.hold(id, List.of());
-            case Event.Renewed _ -> {
+            case Event.Renewed(Ref ref) -> {
+ Optional.ofNullable(facts.follow(ref).object()).ifPresent(renewed::add);
                 view.refused.clear();
                 view.forgive(_ -> facts.mayBeLost);
             }
@@ -205,10 +212,10 @@ final class Order {
                 past = forkAt(promise).passed.stream().reduce(past, Past::and);
             }
         }
-        return past;
-    }
+        return facts.mayBeLost && renewed.contains(chain.object()) ? past.withoutMissing() : past;
+}
 
-    private Fork forkAt(Ref promise) {
+ private Fork forkAt(Ref promise) {
         Facts.Resolution resolution = facts.resolutions.get(promise);
         Fork fork = resolution == null ? null : forks.get(resolution.at().event());
         return fork == null ? new Fork(Past.EMPTY, List.of()) : fork;

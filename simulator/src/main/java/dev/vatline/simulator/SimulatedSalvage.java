@@ -31,7 +31,7 @@ public final class SimulatedSalvage implements Salvage.Tools {
     /** Asks once for the map to abandon a region's kernels. That is refused until its nodes have been silent for a while. */
     public AdminReply abandon(String lost) {
         return await(admin.ask(
-                new AdminRequest.Amend(new Amendment.Abandon(world.map().kernelsLostWith(lost)))));
+                new AdminRequest.Amend(new Amendment.Abandon(world.map().kernelsLostWith(lost), lost))));
     }
 
     public Salvage start() {

@@ -1,5 +1,6 @@
 package dev.vatline.cli.admin;
 
+import java.util.Objects;
 import dev.vatline.api.Failure;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.client.Client;
@@ -68,7 +69,7 @@ public final class AbandonCommand implements Callable<Integer> {
                 return ExitCode.USAGE;
             }
             if (!lost.isEmpty()) {
-                operator.amend(new Amendment.Abandon(lost));
+                operator.amend(new Amendment.Abandon(lost, Objects.requireNonNullElse(region, "")));
                 System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
             }
             print(salvage(operator));

@@ -17,8 +17,8 @@ public sealed interface Amendment {
     /** Adds a node in a dead one's region, and removes the dead one once its replicas have been rebuilt. */
     record Replace(String dead, String name, Address address) implements Amendment {}
 
-    /** Gives up kernels that are lost for good, and the silent nodes that held them. */
-    record Abandon(List<Integer> kernels) implements Amendment {}
+    /** Gives up kernels that are lost for good, and the silent nodes that held them. With a region, also all its nodes. */
+    record Abandon(List<Integer> kernels, String region) implements Amendment {}
 
     /** Says that nothing waits for these abandoned kernels any more, and that their heirs have their names. */
     record Repaired(List<Integer> kernels) implements Amendment {}
@@ -38,7 +38,7 @@ public sealed interface Amendment {
                 out.tag(2).text(replace.dead).text(replace.name).text(replace.address.toString());
             case Issue(Token token) -> token.write(out.tag(3));
             case Revoke(String name) -> out.tag(4).text(name);
-            case Abandon(List<Integer> kernels) -> out.tag(16).list(kernels, (kernel, to) -> to.number(kernel));
+            case Abandon(List<Integer> kernels, String region) -> out.tag(16).list(kernels, (kernel, to) -> to.number(kernel)).text(region);
             case Repaired(List<Integer> kernels) -> out.tag(17).list(kernels, (kernel, to) -> to.number(kernel));
             case Place(Placement placement) -> out.tag(18).choice(placement);
         }
@@ -52,7 +52,7 @@ public sealed interface Amendment {
             case 2 -> new Replace(in.text(), in.text(), address(in));
             case 3 -> new Issue(Token.read(in));
             case 4 -> new Revoke(in.text());
-            case 16 -> new Abandon(in.list(Decoder::count));
+            case 16 -> new Abandon(in.list(Decoder::count), in.text());
             case 17 -> new Repaired(in.list(Decoder::count));
             case 18 -> new Place(in.choice(Placement.values()));
             default -> throw Decoder.unknown("amendment", tag);

@@ -50,7 +50,10 @@ final class Amender {
                 amender.replace(amender.existing(replace.dead()), replace.name(), replace.address());
             case Amendment.Issue(Token token) -> amender.issue(token);
             case Amendment.Revoke(String name) -> amender.revoke(name);
-            case Amendment.Abandon(List<Integer> kernels) -> amender.abandon(kernels);
+            case Amendment.Abandon(List<Integer> kernels, String region) -> {
+ amender.abandon(kernels);
+ amender.abandonNodes(region);
+}
             case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case Amendment.Place(Placement placement) -> amender.place(placement);
         }
@@ -91,7 +94,10 @@ final class Amender {
                 .filter(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()))
                 .toList();
         for (Seat seat : held) {
-            if (others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
+            // The map's replica goes to another region once its own has no running node.
+            boolean canCross = seat.kernel() == Charter.KEEPERS && others.isEmpty() && draft.nodes.stream()
+                    .anyMatch(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()) && !seat.replicas().contains(other.id()));
+            if (!canCross && others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
                 throw new Objection("no other running node in %s can take %s's replica of %s: add a node there first"
                         .formatted(node.region(), node.name(), Charter.show(seat.kernel())));
             }
@@ -165,6 +171,17 @@ final class Amender {
                     .forEach(node -> draft.put(node.with(Standing.DRAINING)));
         }
         draft.heirs.sort(Comparator.comparingInt(Heir::abandoned));
+    }
+
+    private void abandonNodes(String region) throws Objection {
+        for (Member node : List.copyOf(draft.nodes)) {
+            if (node.region().equals(region) && node.standing() == Standing.ACTIVE) {
+                if (roll.isPresent(node.id())) {
+                    throw new Objection("%s was heard from moments ago. If it has outlived its region, name the lost kernels instead".formatted(node.name()));
+                }
+                draft.put(node.with(Standing.DRAINING));
+            }
+        }
     }
 
     /** A kernel that was abandoned during the repairs may have taken some of them with it. */

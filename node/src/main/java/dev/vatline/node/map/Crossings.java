@@ -23,9 +23,7 @@ record Crossings(CharterDraft draft, List<String> usableRegions) {
         for (int node : seat.replicas().reversed()) {
             String region = draft.nodes.get(node).region();
             boolean isGone = !usableRegions.contains(region)
-                    && draft.nodes.get(node).standing() != Standing.ACTIVE
-                    && draft.nodes.stream()
-                            .noneMatch(other -> other.region().equals(region) && other.standing() == Standing.ACTIVE);
+                    && draft.nodes.get(node).standing() != Standing.ACTIVE;
             if (isGone && isKeepers) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
             }

@@ -108,8 +108,8 @@ final class Planner {
     private void cross() {
         Crossings crossings = new Crossings(draft, List.copyOf(usableByRegion.keySet()));
         for (Seat seat : draft.liveSeats()) {
-            if (seat.leaving().isEmpty() && canChange(seat, roll)) {
-                crossings
+            if (canChange(seat, roll)) {
+ crossings
                         .next(seat, isSteady(seat))
                         .ifPresent(crossing -> crossing.regions().stream()
                                 .flatMap(region -> emptiest(region, seat.holders()).stream())

@@ -124,10 +124,15 @@ abstract class ApiVoice implements Voice {
     private Ref unpack(Item item) {
         Object reference = Objects.requireNonNull(item.callable() == null ? item.resolver() : item.callable());
         Ref ref = learn(reference);
-        if (item.name().endsWith(ALIAS) && !ref.name().endsWith(ALIAS)) {
+        if (item.name().endsWith(ALIAS) && !ref.name().endsWith(ALIAS) && !mayStandIn(ref)) {
             recorder.match(new Ref(ref.kind(), item.name()), ref);
         }
         return ref;
+    }
+
+    /** A stranded reference arrives as a new, broken promise. */
+    private boolean mayStandIn(Ref ref) {
+        return ref.isPromise() && Promise.of(callable(ref)).failure().filter(failure -> failure.type().equals("Stranded")).isPresent();
     }
 
     Ref learn(Object reference) {

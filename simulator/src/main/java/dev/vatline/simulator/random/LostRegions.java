@@ -23,7 +23,7 @@ final class LostRegions {
     static final Event MAY_BE_LOST = new Event.MayBeLost(List.of("abandoned", "resolver was let go"));
 
     private static final String SURVIVOR = "east";
-    private static final int MOST_ATTEMPTS = 30;
+    private static final int MOST_ATTEMPTS = 120;
 
     private final World world;
     private final Setting setting;
@@ -96,8 +96,8 @@ final class LostRegions {
             pause(attempt, "the kernels of " + region + " were never abandoned");
         }
         heal(region);
-        if (setting.replicas() > 1) {
-            world.runUntil(() -> world.map().nodes().stream().noneMatch(node -> node.standing() == Standing.DRAINING));
+        for (int attempt = 0; setting.replicas() > 1 && world.map().nodes().stream().anyMatch(node -> node.standing() == Standing.DRAINING); attempt++) {
+            pause(attempt, "the lost nodes were never removed: " + world.nodes().getFirst().charter().seats());
         }
     }
 

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Random programs in the real client library. */
 final class Outsider extends ApiVoice {
+    /** In runs that lose kernels, the vat that meets clients' objects. Nobody passes it on, so no call to it is stranded. */
+    static final String REGISTRAR = "registrar";
+
     private static final Result NOTHING = new Result.Data("");
 
     final Client client;
@@ -53,7 +56,7 @@ final class Outsider extends ApiVoice {
     static Outsider join(Recorder recorder, SimulatedClient process, boolean sendsTogether, Setting setting) {
         Client client = process.client();
         List<Performer> vats = List.of(client.lookup("v0", Performer.class), client.lookup("v1", Performer.class));
-        Outsider outsider = new Outsider(recorder, process, sendsTogether, vats.getFirst());
+        Outsider outsider = new Outsider(recorder, process, sendsTogether, setting.chores().contains(Chore.ABANDON) ? client.await(client.lookup(REGISTRAR, Performer.class)) : vats.getFirst());
         List<Ref> roots = vats.stream().map(client::await).map(outsider::learn).toList();
         Ref root = outsider.export();
         Temperament temperament = setting.temperament();

@@ -226,9 +226,8 @@ public final class RandomRun {
             String state =
                     Actor.firstState(setting.temperament(), isSturdy(vat)).text();
             int kernels = world.kernelIds().size();
-            // Clients' objects are matched with their names in the first vat, so that must not be lost.
-            boolean isKept = vat == 0 && setting.chores().contains(Chore.ABANDON);
-            int kernel = kernels <= 3 || isKept ? vat % kernels : dice.nextInt(kernels);
+            
+            int kernel = kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
             homes.put("v" + vat, kernel);
             made.add(client.create(
                     "v" + vat,
@@ -239,6 +238,10 @@ public final class RandomRun {
         if (setting.isTimed()) {
             vats.forEach(vat -> vat.greet(vats));
             world.settle();
+        }
+        if (setting.chores().contains(Chore.ABANDON)) {
+            String state = Actor.firstState(setting.temperament(), true).text();
+            client.await(client.create(Outsider.REGISTRAR, Performer.class, Blueprint.of(Player.class, state).onKernel(0)));
         }
         operator.prepare();
         Outsider director = new Outsider(recorder, process, false, vats.getFirst());

@@ -192,7 +192,7 @@ class AbandonTest {
 
         world.nodesIn("south").forEach(SimulatedNode::destroy);
         world.run(Duration.ofSeconds(10));
-        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Abandon(List.of(6))))
+        assertThat(operator.ask(new AdminRequest.Amend(new Amendment.Abandon(List.of(6), "")))
                         .toString())
                 .contains("these are down too: [7, 8]");
     }
