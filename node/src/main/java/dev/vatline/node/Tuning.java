@@ -13,6 +13,7 @@ import dev.vatline.node.peer.Crowding;
  * @param maxClients how many clients may be connected to this node at once
  * @param crowd when a node has its neighbours gather its packets. Only tests change it.
  * @param balances whether it reports its load, so that work can be moved off it
+ * @param diverts whether it goes round a cut through a third region. Only tests change it.
  */
 public record Tuning(
         Settings kernel,
@@ -22,7 +23,8 @@ public record Tuning(
         boolean secondCopies,
         int maxClients,
         Crowding.Threshold crowd,
-        boolean balances) {
+        boolean balances,
+ boolean diverts) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
 
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
@@ -42,25 +44,29 @@ public record Tuning(
                 secondCopies,
                 maxClients,
                 Crowding.Threshold.DEFAULT,
-                true);
+                true, true);
     }
 
     public Tuning with(Crowding.Threshold threshold) {
         return new Tuning(
-                kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, threshold, balances);
+                kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, threshold, balances, diverts);
     }
 
     public Tuning with(Settings settings) {
         return new Tuning(
-                settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, balances);
+                settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, balances, diverts);
     }
 
     public Tuning withDeadAfterMillis(long millis) {
-        return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients, crowd, balances);
+        return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients, crowd, balances, diverts);
     }
 
     public Tuning withBalancing(boolean isOn) {
-        return new Tuning(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, isOn);
+        return new Tuning(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, isOn, diverts);
+    }
+
+    public Tuning withoutDiversions() {
+        return new Tuning(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, balances, false);
     }
 
     /** With the limits on memory that fit this heap. */
@@ -73,6 +79,6 @@ public record Tuning(
                 secondCopies,
                 (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT),
                 crowd,
-                balances);
+                balances, diverts);
     }
 }

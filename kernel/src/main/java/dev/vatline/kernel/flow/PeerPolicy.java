@@ -16,6 +16,14 @@ public final class PeerPolicy {
     /** A new leader tells whoever has asked, so asking again only covers for a dropped message. */
     public static final int ASK_AGAIN_TICKS = 40;
 
+    /** A node whose direct path is in doubt is sent echoes this often, and less often the longer it answers none. */
+    public static final int ECHO_TICKS = 5;
+
+    public static final int ECHO_DOUBLINGS = 3;
+
+    /** A doubt is forgotten when nothing has been sent that way for this long. */
+    public static final int UNUSED_DIVERSION_TICKS = 100;
+
     public static final long FIRST_REDIAL_MILLIS = 25;
     public static final long LAST_REDIAL_MILLIS = 1_000;
 

@@ -193,8 +193,8 @@ public final class ConfigFile {
                 && founders.stream().map(Founder::region).distinct().count() > 1) {
             throw cluster.mistake(
                     "placement",
-                    ("must be given, since the nodes are in several regions.%n  With \"region\", %s.%n  With \"spread\", %s."
-                                    + " It needs three regions.%n  A cluster that has already run without this setting has"
+                    ("must be given, since the nodes are in several regions. With \"region\", %s. With \"spread\", %s."
+                                    + " It needs three regions. A cluster that has already run without this setting has"
                                     + " \"region\": add that line, and use `vatline placement` to change it")
                             .formatted(Placement.REGION.terms(), Placement.SPREAD.terms()));
         }

@@ -50,6 +50,7 @@ public final class Channels {
     private record Origin(int node, Lane lane, int loop) {}
 
     final Loop loop;
+ final Diversions diversions;
 
     private final int loopNumber;
     private final Self self;
@@ -70,13 +71,14 @@ public final class Channels {
     private long packetsSent;
     private long bytesSent;
 
-    public Channels(Loop loop, int loopNumber, Self self, Dialer dialer, RandomGenerator random, Events events) {
+    public Channels(Loop loop, int loopNumber, Self self, Dialer dialer, RandomGenerator random, Events events, boolean diverts) {
         this.random = random;
         this.loop = loop;
         this.loopNumber = loopNumber;
         this.self = self;
         this.dialer = dialer;
         this.events = events;
+ diversions = new Diversions(this, self, loopNumber, events, diverts);
     }
 
     /**
@@ -90,6 +92,23 @@ public final class Channels {
             local.reply(message);
             return true;
         }
+        int middle = diversions.middleFor(node, lane);
+        return middle == ClusterMap.NOBODY
+                ? sendDirect(node, lane, message, isAwaited)
+                : sendDirect(middle, lane, diversions.wrap(node, message), false);
+    }
+
+    /** Takes a message on from the middle of its diversion. An answer goes to the loop that asked. */
+    void passOn(PeerMessage.Diversion diversion, Lane lane) {
+        PeerConnection asker = accepted.get(new Origin(diversion.to(), lane, diversion.loop()));
+        if (asker != null) {
+            asker.send(diversion.encode(), false);
+        } else {
+            sendDirect(diversion.to(), lane, diversion, false);
+        }
+    }
+
+    boolean sendDirect(int node, Lane lane, PeerMessage message, boolean isAwaited) {
         PeerConnection line = line(node, lane);
         if (line == null) {
             return false;
@@ -220,7 +239,12 @@ public final class Channels {
         if (!line.isAnswered() && line.lane != Lane.CONTROL && !reason.equals(complaints.put(line.node(), reason))) {
             LOG.warn("Cannot reach {}: {}", self.nameOf(line.node()), reason);
         }
-        events.lost(line.node(), line.lane);
+        if (!diversions.isInUse(line.node(), line.lane)) {
+            events.lost(line.node(), line.lane);
+        }
+        if (!line.isAnswered()) {
+            diversions.doubt(line.node(), line.lane);
+        }
     }
 
     void watch(PeerConnection line) {

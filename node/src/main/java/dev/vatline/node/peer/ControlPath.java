@@ -49,7 +49,7 @@ public final class ControlPath implements Channels.Events {
         this.loop = loop;
         this.self = self;
         this.replicas = replicas;
-        channels = new Channels(loop, 0, self, dialer, random, this);
+        channels = new Channels(loop, 0, self, dialer, random, this, false);
     }
 
     public Channels channels() {

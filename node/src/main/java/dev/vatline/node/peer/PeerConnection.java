@@ -127,7 +127,8 @@ final class PeerConnection implements Connection.Listener, Sender {
             if (silentMillis > PeerPolicy.SILENT_MILLIS || (isLong && connection.mayBeUnreachable())) {
                 close("it does not answer");
             } else if (silentMillis > PING_AFTER_MILLIS && !expectAnswer()) {
-                ping();
+ ping();
+ channels.diversions.doubt(node, lane);
             }
         } else if (isLong) {
             silentSinceMillis = NEVER;
@@ -182,6 +183,14 @@ final class PeerConnection implements Connection.Listener, Sender {
     private void handle(PeerMessage.OfLine message) {
         switch (message) {
             case PeerMessage.Ping _ -> reply(channels.here());
+            case PeerMessage.Echo echo -> channels.diversions.received(this, echo);
+            case PeerMessage.Diversion diversion -> {
+                try {
+                    channels.diversions.received(this, diversion);
+                } catch (MalformedException e) {
+                    reject(String.valueOf(e.getMessage()));
+                }
+            }
             case PeerMessage.Hello _ -> reject("a second hello");
             case PeerMessage.Refused(String reason) -> {
                 refusal = Labels.printable(reason);

@@ -16,7 +16,7 @@ public final class PeerRouter implements Channels.Events {
      *
      * @param warmNodes a cluster of at most this many nodes opens its connections before they are needed
      */
-    public record Options(int warmNodes, boolean secondCopies, Crowding.Threshold crowd) {}
+    public record Options(int warmNodes, boolean secondCopies, Crowding.Threshold crowd, boolean diverts) {}
 
     /** Is called on the router's loop. */
     public interface Listener extends Channels.Events {
@@ -48,7 +48,7 @@ public final class PeerRouter implements Channels.Events {
         this.listener = listener;
         this.random = random;
         warmNodes = options.warmNodes;
-        channels = new Channels(loop, loopNumber, self, dialer, random, this);
+        channels = new Channels(loop, loopNumber, self, dialer, random, this, options.diverts);
         crowding = new Crowding(loop, self, channels, options.crowd);
         funnels = new Funnels(loop, self, channels, crowding);
         routes = new Routes(loop, self, channels, funnels, random, listener::routeChanged);

@@ -63,7 +63,7 @@ class ChannelsTest {
                 return dialled;
             },
             new SplittableRandom(1),
-            (_, _) -> {});
+            (_, _) -> {}, true);
 
     @Test
     void itChangesToTheConnectionOfALowerNumber() {

@@ -1,5 +1,6 @@
 package dev.vatline.simulator.diagnosis;
 
+import dev.vatline.node.Tuning;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
@@ -40,7 +41,9 @@ final class Office {
         world = World.plan()
                 .nodesPerRegion(1)
                 .replicas(1)
-                .settings(Settings.DEFAULT.with(caps))
+                // A link that a test breaks must stay broken.
+ .tuning(Tuning.DEFAULT.withoutDiversions())
+.settings(Settings.DEFAULT.with(caps))
                 .start();
         client = world.clientProcess("teller", "east", options -> options.named("teller"))
                 .client();

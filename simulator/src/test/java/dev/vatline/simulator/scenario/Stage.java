@@ -1,5 +1,6 @@
 package dev.vatline.simulator.scenario;
 
+import dev.vatline.node.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -58,7 +59,9 @@ final class Stage {
                 .replicas(1)
                 .delays(CLIENT_TO_NODE, HOP)
                 .instantDisks()
-                .settings(Settings.DEFAULT.with(caps))
+                // A route that a scenario holds must stay held.
+ .tuning(Tuning.DEFAULT.withoutDiversions())
+.settings(Settings.DEFAULT.with(caps))
                 .logTuning(SHORT_LOGS)
                 .start();
         diary = new Diary(world);

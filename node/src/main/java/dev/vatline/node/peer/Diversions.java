@@ -1,0 +1,250 @@
+package dev.vatline.node.peer;
+
+import java.util.HashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.List;
+import java.util.Objects;
+import dev.vatline.node.charter.Self;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.kernel.flow.PeerPolicy;
+import java.util.Map;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+/**
+ * Carries one loop's messages to a node by way of a third region, while the direct path to it is cut.
+ *
+ * <p>A node that falls silent is sent an echo both ways. If only the one through the third region is answered, everything
+ * goes that way until a direct one is. A node that is dead or merely slow answers neither first, so it gets no diversion. The
+ * node in between stores nothing, and is replaced when it stops answering.
+ */
+final class Diversions {
+ private static final Logger LOG = LoggerFactory.getLogger(Diversions.class);
+
+    /** The first sender of a message that took a diversion. Answers go back the same way. */
+    private record Diverted(int node, int here, int loop, PeerConnection middle) implements Sender {
+        @Override
+        public void reply(PeerMessage message) {
+            middle.reply(new PeerMessage.Diversion(here, node, loop, message.encode()));
+        }
+
+        @Override
+        public void reject(String reason) {
+            middle.reject(reason);
+        }
+    }
+
+    private record Way(int node, Lane lane) {}
+
+    /** A way whose direct connection is in doubt. */
+    private static final class Doubt {
+        /** The node that its messages go through, or nobody while they still go direct. */
+        int middle = ClusterMap.NOBODY;
+
+        /** The node through which the last echo was answered, until the next tick. */
+        int answeredThrough = ClusterMap.NOBODY;
+
+        int echoes;
+int unanswered;
+        long echoTick;
+        long wantedTick;
+    }
+
+    private final Channels channels;
+    private final Self self;
+    private final int loopNumber;
+ private final boolean isOn;
+    private final Channels.Events events;
+    private final Map<Way, Doubt> doubts = new LinkedHashMap<>();
+
+    /** The regions to which some diversion is in use. Their other nodes need not be silent for long to be doubted. */
+    private final Set<String> cutRegions = new HashSet<>();
+
+    /** When each way last answered directly after a doubt. It is kept for a moment, or while its region is among those. */
+ private final Map<Way, Long> provenDirect = new HashMap<>();
+
+    private long ticks;
+ private boolean isTickScheduled;
+
+    Diversions(Channels channels, Self self, int loopNumber, Channels.Events events, boolean isOn) {
+ this.isOn = isOn;
+        this.channels = channels;
+        this.self = self;
+        this.loopNumber = loopNumber;
+        this.events = events;
+    }
+
+    /** Notes that a node does not answer on a lane. */
+    void doubt(int node, Lane lane) {
+        Way way = new Way(node, lane);
+        if (!isOn || (lane != Lane.LINKS && lane != Lane.REPLICATION) || doubts.containsKey(way) || middles(node).isEmpty()) {
+            return;
+        }
+        
+        Doubt doubt = new Doubt();
+        doubt.wantedTick = ticks;
+        doubts.put(way, doubt);
+ scheduleTick();
+        echo(way, doubt);
+    }
+
+    boolean isInUse(int node, Lane lane) {
+        Doubt doubt = doubts.get(new Way(node, lane));
+        return doubt != null && doubt.middle != ClusterMap.NOBODY;
+    }
+
+    /** Notes that something is about to be sent. Returns the node that it must go through, or nobody. */
+    int middleFor(int node, Lane lane) {
+        if (doubts.isEmpty()) {
+            return ClusterMap.NOBODY;
+        }
+        Way way = new Way(node, lane);
+        if (cutRegions.contains(regionOf(node)) && !provenDirect.containsKey(way)) {
+            doubt(node, lane);
+        }
+        Doubt doubt = doubts.get(way);
+        if (doubt == null) {
+            return ClusterMap.NOBODY;
+        }
+        doubt.wantedTick = ticks;
+        return doubt.middle;
+    }
+
+    PeerMessage wrap(int node, PeerMessage message) {
+        return new PeerMessage.Diversion(self.id(), node, loopNumber, message.encode());
+    }
+
+    void received(PeerConnection line, PeerMessage.Echo echo) {
+        Way way = new Way(line.node(), line.lane);
+        if (!echo.isAnswer()) {
+            line.reply(new PeerMessage.Echo(true));
+            return;
+        }
+        if (isInUse(way.node, way.lane)) {
+            LOG.debug("Reaching {} directly again", self.nameOf(way.node));
+        }
+        doubts.remove(way);
+        provenDirect.put(way, ticks);
+    }
+
+    /** Passes a message on, or opens it if it is for this node. */
+    void received(PeerConnection line, PeerMessage.Diversion diversion) {
+        if (diversion.to() != self.id()) {
+            channels.passOn(diversion, line.lane);
+            return;
+        }
+        Sender sender = new Diverted(diversion.from(), self.id(), diversion.loop(), line);
+        if (self.map().nodes().size() <= diversion.from() || self.map().node(diversion.from()).standing() == ClusterMap.Standing.REMOVED) {
+            return;
+        }
+        PeerMessage message = PeerMessage.decode(diversion.message());
+        Way way = new Way(diversion.from(), line.lane);
+        if (message instanceof PeerMessage.Echo(boolean isAnswer)) {
+            Doubt doubt = doubts.get(way);
+            if (!isAnswer) {
+                sender.reply(new PeerMessage.Echo(true));
+            } else if (doubt != null) {
+                doubt.answeredThrough = line.node();
+            }
+        } else if (!(message instanceof PeerMessage.OfLine)) {
+            // Its sender has found the path cut, perhaps only in the direction that answers would take.
+            if (!isJustProven(way)) {
+                doubt(way.node, way.lane);
+            }
+            Doubt doubt = doubts.get(way);
+            if (doubt != null && doubt.middle == ClusterMap.NOBODY) {
+                doubt.middle = line.node();
+            }
+            events.received(sender, message);
+        }
+    }
+
+    private void tick() {
+        ticks++;
+        doubts.values().removeIf(doubt -> ticks - doubt.wantedTick > PeerPolicy.UNUSED_DIVERSION_TICKS);
+        cutRegions.clear();
+        for (Way way : List.copyOf(doubts.keySet())) {
+            review(way, Objects.requireNonNull(doubts.get(way)));
+        }
+        provenDirect.keySet().removeIf(way -> !isJustProven(way) && !cutRegions.contains(regionOf(way.node)));
+        isTickScheduled = false;
+        scheduleTick();
+    }
+
+    /** The other end may take until its next echo to find that out too. */
+    private boolean isJustProven(Way way) {
+        Long tick = provenDirect.get(way);
+        return tick != null && ticks - tick < 4L * PeerPolicy.ECHO_TICKS;
+    }
+
+    private void scheduleTick() {
+        if (!isTickScheduled && !(doubts.isEmpty() && provenDirect.isEmpty())) {
+            isTickScheduled = true;
+            channels.loop.schedule(PeerPolicy.TICK_NANOS, this::tick);
+        }
+    }
+
+    /** A diversion opens only at a tick, so that a slow node which answers both echoes at once is seen to. */
+    private void review(Way way, Doubt doubt) {
+        int through = doubt.answeredThrough;
+        doubt.answeredThrough = ClusterMap.NOBODY;
+        if (through != ClusterMap.NOBODY) {
+            doubt.unanswered = 0;
+            if (through != doubt.middle) {
+                LOG.debug("Reaching {} through {}", self.nameOf(way.node), self.nameOf(through));
+                doubt.middle = through;
+                resend(way);
+            }
+        }
+        if (ticks >= doubt.echoTick) {
+            if (doubt.unanswered > 1 && doubt.middle != ClusterMap.NOBODY) {
+                doubt.middle = ClusterMap.NOBODY;
+                resend(way);
+            }
+            echo(way, doubt);
+        }
+        if (doubt.middle != ClusterMap.NOBODY) {
+            cutRegions.add(regionOf(way.node));
+        }
+    }
+
+    /** A log sends again by itself, and would take the news for the death of its peer. */
+    private void resend(Way way) {
+        if (way.lane == Lane.LINKS) {
+            events.lost(way.node, way.lane);
+        }
+    }
+
+    /** Each that is not answered goes through another node, and later, since a dead node is never going to answer. */
+    private void echo(Way way, Doubt doubt) {
+        PeerMessage echo = new PeerMessage.Echo(false);
+        List<Integer> middles = middles(way.node);
+        channels.sendDirect(way.node, way.lane, echo, true);
+        if (!middles.isEmpty()) {
+            int middle = doubt.middle != ClusterMap.NOBODY && doubt.unanswered == 0
+                    ? doubt.middle
+                    : middles.get((self.id() + way.node + doubt.echoes++) % middles.size());
+            channels.sendDirect(middle, way.lane, wrap(way.node, echo), false);
+        }
+        doubt.echoTick = ticks + ((long) PeerPolicy.ECHO_TICKS << Math.clamp(doubt.unanswered++ - 2L, 0, PeerPolicy.ECHO_DOUBLINGS));
+    }
+
+    /** The nodes that are in neither this one's region nor another's. There are none for a node of this region. */
+    private List<Integer> middles(int node) {
+        String own = regionOf(self.id());
+        String other = regionOf(node);
+        return own.equals(other) || own.isEmpty() || other.isEmpty()
+                ? List.of()
+                : self.map().nodes().stream()
+                        .filter(member -> member.standing() == ClusterMap.Standing.ACTIVE)
+                        .filter(member -> !member.region().equals(own) && !member.region().equals(other))
+                        .map(ClusterMap.Member::id)
+                        .toList();
+    }
+
+    private String regionOf(int node) {
+        List<ClusterMap.Member> nodes = self.map().nodes();
+        return node >= 0 && node < nodes.size() ? nodes.get(node).region() : "";
+    }
+}
