@@ -19,6 +19,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Flow control](flow-control.md) | Grants, one window and one fair queue, in place of 22 mechanisms |
 | [Recovery](recovery.md) | The collapse after a cut, reproduced and taken apart in the simulator |
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
+| [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
 | [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |
 
 ## The log
@@ -41,7 +42,9 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Transport](transport.md) | Netty's loops as the kernels' loops, and the cost of TLS |
 | [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
+| [Diversions](diversions.md) | Going round a cut between two regions, and the wait that cannot be avoided |
 | [Funnels](funnels.md) | One popular account among 600 machines |
+| [Changing the placement](changing-placement.md) | Making the choice explicit, and converting under load |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
 | [Placing by load](placement.md) | Telling a slow machine from a hot kernel, and five ways to move too much |
 | [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |

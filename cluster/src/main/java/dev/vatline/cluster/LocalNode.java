@@ -242,8 +242,8 @@ public final class LocalNode {
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("\t"))
                     .toList();
- } catch (IOException unreadable) {
- return List.of("it has no log");
+        } catch (IOException unreadable) {
+            return List.of("it has no log");
         }
     }
 
@@ -254,7 +254,8 @@ public final class LocalNode {
 
     /** A node that has been drained or abandoned ends as soon as it hears of that, which is no failure. */
     void requireRunning() {
-        if (!isRunning() && lastLines().stream().noneMatch(line -> line.contains("has been removed from its cluster"))) {
+        if (!isRunning()
+                && lastLines().stream().noneMatch(line -> line.contains("has been removed from its cluster"))) {
             throw new IllegalStateException(name() + " has stopped: " + lastWords());
         }
     }

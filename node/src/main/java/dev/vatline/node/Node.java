@@ -74,7 +74,8 @@ public final class Node implements Acceptor {
         time = new ClusterTime(firstLoop);
         control = new ControlPath(machine.control(), self, machine.dialer(), seeds.split(), this::takeFromControl);
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
-        var options = new PeerRouter.Options(tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts());
+        var options =
+                new PeerRouter.Options(tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts());
         shards = new Shards(IntStream.range(0, machine.loops().size())
                 .mapToObj(number ->
                         new Shard(number, self, machine, options, control, leaders, seeds.split(), new FromShards()))

@@ -24,7 +24,7 @@ public record Tuning(
         int maxClients,
         Crowding.Threshold crowd,
         boolean balances,
- boolean diverts) {
+        boolean diverts) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
 
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
@@ -44,17 +44,34 @@ public record Tuning(
                 secondCopies,
                 maxClients,
                 Crowding.Threshold.DEFAULT,
-                true, true);
+                true,
+                true);
     }
 
     public Tuning with(Crowding.Threshold threshold) {
         return new Tuning(
-                kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, threshold, balances, diverts);
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                warmNodes,
+                secondCopies,
+                maxClients,
+                threshold,
+                balances,
+                diverts);
     }
 
     public Tuning with(Settings settings) {
         return new Tuning(
-                settings, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, balances, diverts);
+                settings,
+                checkInMillis,
+                deadAfterMillis,
+                warmNodes,
+                secondCopies,
+                maxClients,
+                crowd,
+                balances,
+                diverts);
     }
 
     public Tuning withDeadAfterMillis(long millis) {
@@ -62,11 +79,13 @@ public record Tuning(
     }
 
     public Tuning withBalancing(boolean isOn) {
-        return new Tuning(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, isOn, diverts);
+        return new Tuning(
+                kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, isOn, diverts);
     }
 
     public Tuning withoutDiversions() {
-        return new Tuning(kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, balances, false);
+        return new Tuning(
+                kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, balances, false);
     }
 
     /** With the limits on memory that fit this heap. */
@@ -79,6 +98,7 @@ public record Tuning(
                 secondCopies,
                 (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT),
                 crowd,
-                balances, diverts);
+                balances,
+                diverts);
     }
 }

@@ -1,13 +1,13 @@
 package dev.vatline.oracle;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Optional;
 import dev.vatline.oracle.Violation.Rule;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -136,7 +136,7 @@ final class Order {
             case Event.Awaited awaited -> view.hold(awaited.id(), awaited.promises());
             case Event.Woken(String id, List<Ref> _) -> view.hold(id, List.of());
             case Event.Renewed(Ref ref) -> {
- Optional.ofNullable(facts.follow(ref).object()).ifPresent(renewed::add);
+                Optional.ofNullable(facts.follow(ref).object()).ifPresent(renewed::add);
                 view.refused.clear();
                 view.forgive(_ -> facts.mayBeLost);
             }
@@ -213,9 +213,9 @@ final class Order {
             }
         }
         return facts.mayBeLost && renewed.contains(chain.object()) ? past.withoutMissing() : past;
-}
+    }
 
- private Fork forkAt(Ref promise) {
+    private Fork forkAt(Ref promise) {
         Facts.Resolution resolution = facts.resolutions.get(promise);
         Fork fork = resolution == null ? null : forks.get(resolution.at().event());
         return fork == null ? new Fork(Past.EMPTY, List.of()) : fork;

@@ -1,6 +1,5 @@
 package dev.vatline.cli.admin;
 
-import java.util.Objects;
 import dev.vatline.api.Failure;
 import dev.vatline.cli.ClusterOptions;
 import dev.vatline.client.Client;
@@ -16,6 +15,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;

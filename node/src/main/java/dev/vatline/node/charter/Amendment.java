@@ -38,7 +38,8 @@ public sealed interface Amendment {
                 out.tag(2).text(replace.dead).text(replace.name).text(replace.address.toString());
             case Issue(Token token) -> token.write(out.tag(3));
             case Revoke(String name) -> out.tag(4).text(name);
-            case Abandon(List<Integer> kernels, String region) -> out.tag(16).list(kernels, (kernel, to) -> to.number(kernel)).text(region);
+            case Abandon(List<Integer> kernels, String region) ->
+                out.tag(16).list(kernels, (kernel, to) -> to.number(kernel)).text(region);
             case Repaired(List<Integer> kernels) -> out.tag(17).list(kernels, (kernel, to) -> to.number(kernel));
             case Place(Placement placement) -> out.tag(18).choice(placement);
         }

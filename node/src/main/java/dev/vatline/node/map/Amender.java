@@ -51,9 +51,9 @@ final class Amender {
             case Amendment.Issue(Token token) -> amender.issue(token);
             case Amendment.Revoke(String name) -> amender.revoke(name);
             case Amendment.Abandon(List<Integer> kernels, String region) -> {
- amender.abandon(kernels);
- amender.abandonNodes(region);
-}
+                amender.abandon(kernels);
+                amender.abandonNodes(region);
+            }
             case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case Amendment.Place(Placement placement) -> amender.place(placement);
         }
@@ -95,8 +95,12 @@ final class Amender {
                 .toList();
         for (Seat seat : held) {
             // The map's replica goes to another region once its own has no running node.
-            boolean canCross = seat.kernel() == Charter.KEEPERS && others.isEmpty() && draft.nodes.stream()
-                    .anyMatch(other -> other.standing() == Standing.ACTIVE && roll.isPresent(other.id()) && !seat.replicas().contains(other.id()));
+            boolean canCross = seat.kernel() == Charter.KEEPERS
+                    && others.isEmpty()
+                    && draft.nodes.stream()
+                            .anyMatch(other -> other.standing() == Standing.ACTIVE
+                                    && roll.isPresent(other.id())
+                                    && !seat.replicas().contains(other.id()));
             if (!canCross && others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
                 throw new Objection("no other running node in %s can take %s's replica of %s: add a node there first"
                         .formatted(node.region(), node.name(), Charter.show(seat.kernel())));
@@ -177,7 +181,9 @@ final class Amender {
         for (Member node : List.copyOf(draft.nodes)) {
             if (node.region().equals(region) && node.standing() == Standing.ACTIVE) {
                 if (roll.isPresent(node.id())) {
-                    throw new Objection("%s was heard from moments ago. If it has outlived its region, name the lost kernels instead".formatted(node.name()));
+                    throw new Objection(
+                            "%s was heard from moments ago. If it has outlived its region, name the lost kernels instead"
+                                    .formatted(node.name()));
                 }
                 draft.put(node.with(Standing.DRAINING));
             }

@@ -22,8 +22,8 @@ record Crossings(CharterDraft draft, List<String> usableRegions) {
                 .toList();
         for (int node : seat.replicas().reversed()) {
             String region = draft.nodes.get(node).region();
-            boolean isGone = !usableRegions.contains(region)
-                    && draft.nodes.get(node).standing() != Standing.ACTIVE;
+            boolean isGone =
+                    !usableRegions.contains(region) && draft.nodes.get(node).standing() != Standing.ACTIVE;
             if (isGone && isKeepers) {
                 return Optional.of(new Crossing(node, emptiestFirst, "its region is gone"));
             }

@@ -109,7 +109,7 @@ final class Planner {
         Crossings crossings = new Crossings(draft, List.copyOf(usableByRegion.keySet()));
         for (Seat seat : draft.liveSeats()) {
             if (canChange(seat, roll)) {
- crossings
+                crossings
                         .next(seat, isSteady(seat))
                         .ifPresent(crossing -> crossing.regions().stream()
                                 .flatMap(region -> emptiest(region, seat.holders()).stream())

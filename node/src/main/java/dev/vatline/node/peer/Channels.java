@@ -50,7 +50,7 @@ public final class Channels {
     private record Origin(int node, Lane lane, int loop) {}
 
     final Loop loop;
- final Diversions diversions;
+    final Diversions diversions;
 
     private final int loopNumber;
     private final Self self;
@@ -71,14 +71,21 @@ public final class Channels {
     private long packetsSent;
     private long bytesSent;
 
-    public Channels(Loop loop, int loopNumber, Self self, Dialer dialer, RandomGenerator random, Events events, boolean diverts) {
+    public Channels(
+            Loop loop,
+            int loopNumber,
+            Self self,
+            Dialer dialer,
+            RandomGenerator random,
+            Events events,
+            boolean diverts) {
         this.random = random;
         this.loop = loop;
         this.loopNumber = loopNumber;
         this.self = self;
         this.dialer = dialer;
         this.events = events;
- diversions = new Diversions(this, self, loopNumber, events, diverts);
+        diversions = new Diversions(this, self, loopNumber, events, diverts);
     }
 
     /**

@@ -1,17 +1,18 @@
 package dev.vatline.node.peer;
 
-import java.util.HashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.List;
-import java.util.Objects;
+import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Self;
 import dev.vatline.platform.wire.ClusterMap;
-import dev.vatline.kernel.flow.PeerPolicy;
-import java.util.Map;
-import java.util.Set;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Carries one loop's messages to a node by way of a third region, while the direct path to it is cut.
  *
@@ -20,7 +21,7 @@ import java.util.LinkedHashMap;
  * node in between stores nothing, and is replaced when it stops answering.
  */
 final class Diversions {
- private static final Logger LOG = LoggerFactory.getLogger(Diversions.class);
+    private static final Logger LOG = LoggerFactory.getLogger(Diversions.class);
 
     /** The first sender of a message that took a diversion. Answers go back the same way. */
     private record Diverted(int node, int here, int loop, PeerConnection middle) implements Sender {
@@ -46,7 +47,7 @@ final class Diversions {
         int answeredThrough = ClusterMap.NOBODY;
 
         int echoes;
-int unanswered;
+        int unanswered;
         long echoTick;
         long wantedTick;
     }
@@ -54,7 +55,7 @@ int unanswered;
     private final Channels channels;
     private final Self self;
     private final int loopNumber;
- private final boolean isOn;
+    private final boolean isOn;
     private final Channels.Events events;
     private final Map<Way, Doubt> doubts = new LinkedHashMap<>();
 
@@ -62,13 +63,13 @@ int unanswered;
     private final Set<String> cutRegions = new HashSet<>();
 
     /** When each way last answered directly after a doubt. It is kept for a moment, or while its region is among those. */
- private final Map<Way, Long> provenDirect = new HashMap<>();
+    private final Map<Way, Long> provenDirect = new HashMap<>();
 
     private long ticks;
- private boolean isTickScheduled;
+    private boolean isTickScheduled;
 
     Diversions(Channels channels, Self self, int loopNumber, Channels.Events events, boolean isOn) {
- this.isOn = isOn;
+        this.isOn = isOn;
         this.channels = channels;
         this.self = self;
         this.loopNumber = loopNumber;
@@ -78,14 +79,17 @@ int unanswered;
     /** Notes that a node does not answer on a lane. */
     void doubt(int node, Lane lane) {
         Way way = new Way(node, lane);
-        if (!isOn || (lane != Lane.LINKS && lane != Lane.REPLICATION) || doubts.containsKey(way) || middles(node).isEmpty()) {
+        if (!isOn
+                || (lane != Lane.LINKS && lane != Lane.REPLICATION)
+                || doubts.containsKey(way)
+                || middles(node).isEmpty()) {
             return;
         }
-        
+
         Doubt doubt = new Doubt();
         doubt.wantedTick = ticks;
         doubts.put(way, doubt);
- scheduleTick();
+        scheduleTick();
         echo(way, doubt);
     }
 
@@ -135,7 +139,8 @@ int unanswered;
             return;
         }
         Sender sender = new Diverted(diversion.from(), self.id(), diversion.loop(), line);
-        if (self.map().nodes().size() <= diversion.from() || self.map().node(diversion.from()).standing() == ClusterMap.Standing.REMOVED) {
+        if (self.map().nodes().size() <= diversion.from()
+                || self.map().node(diversion.from()).standing() == ClusterMap.Standing.REMOVED) {
             return;
         }
         PeerMessage message = PeerMessage.decode(diversion.message());
@@ -227,7 +232,8 @@ int unanswered;
                     : middles.get((self.id() + way.node + doubt.echoes++) % middles.size());
             channels.sendDirect(middle, way.lane, wrap(way.node, echo), false);
         }
-        doubt.echoTick = ticks + ((long) PeerPolicy.ECHO_TICKS << Math.clamp(doubt.unanswered++ - 2L, 0, PeerPolicy.ECHO_DOUBLINGS));
+        doubt.echoTick = ticks
+                + ((long) PeerPolicy.ECHO_TICKS << Math.clamp(doubt.unanswered++ - 2L, 0, PeerPolicy.ECHO_DOUBLINGS));
     }
 
     /** The nodes that are in neither this one's region nor another's. There are none for a node of this region. */
@@ -238,7 +244,8 @@ int unanswered;
                 ? List.of()
                 : self.map().nodes().stream()
                         .filter(member -> member.standing() == ClusterMap.Standing.ACTIVE)
-                        .filter(member -> !member.region().equals(own) && !member.region().equals(other))
+                        .filter(member ->
+                                !member.region().equals(own) && !member.region().equals(other))
                         .map(ClusterMap.Member::id)
                         .toList();
     }

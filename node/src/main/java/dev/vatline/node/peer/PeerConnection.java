@@ -127,8 +127,8 @@ final class PeerConnection implements Connection.Listener, Sender {
             if (silentMillis > PeerPolicy.SILENT_MILLIS || (isLong && connection.mayBeUnreachable())) {
                 close("it does not answer");
             } else if (silentMillis > PING_AFTER_MILLIS && !expectAnswer()) {
- ping();
- channels.diversions.doubt(node, lane);
+                ping();
+                channels.diversions.doubt(node, lane);
             }
         } else if (isLong) {
             silentSinceMillis = NEVER;

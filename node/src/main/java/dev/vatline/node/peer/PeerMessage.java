@@ -152,8 +152,13 @@ public sealed interface PeerMessage {
             }
             case Refused(String reason) -> out.tag(1).text(reason);
             case Ping _ -> out.tag(2);
- case Echo(boolean isAnswer) -> out.tag(30).flag(isAnswer);
- case Diversion diversion -> out.tag(31).number(diversion.from).number(diversion.to).number(diversion.loop).bytes(diversion.message);
+            case Echo(boolean isAnswer) -> out.tag(30).flag(isAnswer);
+            case Diversion diversion ->
+                out.tag(31)
+                        .number(diversion.from)
+                        .number(diversion.to)
+                        .number(diversion.loop)
+                        .bytes(diversion.message);
             case Here(long charterVersion) -> out.tag(3).number(charterVersion);
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
@@ -226,8 +231,8 @@ public sealed interface PeerMessage {
                         ClusterMap.constant(Lane.class, in));
             case 1 -> new Refused(in.text());
             case 2 -> new Ping();
- case 30 -> new Echo(in.flag());
- case 31 -> new Diversion(in.count(), in.count(), in.count(), in.bytes());
+            case 30 -> new Echo(in.flag());
+            case 31 -> new Diversion(in.count(), in.count(), in.count(), in.bytes());
             case 3 -> new Here(in.number());
             case Tags.LINK_PACKET ->
                 new LinkPacket(in.count(), in.count(), in.number(), in.number(), in.flag(), in.number(), in.bytes());

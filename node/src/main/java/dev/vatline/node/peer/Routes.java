@@ -229,7 +229,7 @@ public final class Routes {
                 route.isWaiting = false;
             } else if (route.silentTicks == PeerPolicy.ASK_LEADER_TICKS) {
                 funnels.check(route.group, changed);
- channels.diversions.doubt(route.node, Lane.LINKS);
+                channels.diversions.doubt(route.node, Lane.LINKS);
                 ask(route, route.node);
             } else if (isDoubted(route) && seat != null) {
                 seat.holders().forEach(holder -> ask(route, holder));

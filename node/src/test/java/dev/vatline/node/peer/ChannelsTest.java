@@ -63,7 +63,8 @@ class ChannelsTest {
                 return dialled;
             },
             new SplittableRandom(1),
-            (_, _) -> {}, true);
+            (_, _) -> {},
+            true);
 
     @Test
     void itChangesToTheConnectionOfALowerNumber() {

@@ -132,7 +132,11 @@ abstract class ApiVoice implements Voice {
 
     /** A stranded reference arrives as a new, broken promise. */
     private boolean mayStandIn(Ref ref) {
-        return ref.isPromise() && Promise.of(callable(ref)).failure().filter(failure -> failure.type().equals("Stranded")).isPresent();
+        return ref.isPromise()
+                && Promise.of(callable(ref))
+                        .failure()
+                        .filter(failure -> failure.type().equals("Stranded"))
+                        .isPresent();
     }
 
     Ref learn(Object reference) {

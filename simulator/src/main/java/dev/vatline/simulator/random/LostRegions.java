@@ -96,8 +96,14 @@ final class LostRegions {
             pause(attempt, "the kernels of " + region + " were never abandoned");
         }
         heal(region);
-        for (int attempt = 0; setting.replicas() > 1 && world.map().nodes().stream().anyMatch(node -> node.standing() == Standing.DRAINING); attempt++) {
-            pause(attempt, "the lost nodes were never removed: " + world.nodes().getFirst().charter().seats());
+        for (int attempt = 0;
+                setting.replicas() > 1
+                        && world.map().nodes().stream().anyMatch(node -> node.standing() == Standing.DRAINING);
+                attempt++) {
+            pause(
+                    attempt,
+                    "the lost nodes were never removed: "
+                            + world.nodes().getFirst().charter().seats());
         }
     }
 

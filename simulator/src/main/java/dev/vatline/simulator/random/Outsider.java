@@ -56,7 +56,13 @@ final class Outsider extends ApiVoice {
     static Outsider join(Recorder recorder, SimulatedClient process, boolean sendsTogether, Setting setting) {
         Client client = process.client();
         List<Performer> vats = List.of(client.lookup("v0", Performer.class), client.lookup("v1", Performer.class));
-        Outsider outsider = new Outsider(recorder, process, sendsTogether, setting.chores().contains(Chore.ABANDON) ? client.await(client.lookup(REGISTRAR, Performer.class)) : vats.getFirst());
+        Outsider outsider = new Outsider(
+                recorder,
+                process,
+                sendsTogether,
+                setting.chores().contains(Chore.ABANDON)
+                        ? client.await(client.lookup(REGISTRAR, Performer.class))
+                        : vats.getFirst());
         List<Ref> roots = vats.stream().map(client::await).map(outsider::learn).toList();
         Ref root = outsider.export();
         Temperament temperament = setting.temperament();

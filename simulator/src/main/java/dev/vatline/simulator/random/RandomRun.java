@@ -226,7 +226,7 @@ public final class RandomRun {
             String state =
                     Actor.firstState(setting.temperament(), isSturdy(vat)).text();
             int kernels = world.kernelIds().size();
-            
+
             int kernel = kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
             homes.put("v" + vat, kernel);
             made.add(client.create(
@@ -241,7 +241,10 @@ public final class RandomRun {
         }
         if (setting.chores().contains(Chore.ABANDON)) {
             String state = Actor.firstState(setting.temperament(), true).text();
-            client.await(client.create(Outsider.REGISTRAR, Performer.class, Blueprint.of(Player.class, state).onKernel(0)));
+            client.await(client.create(
+                    Outsider.REGISTRAR,
+                    Performer.class,
+                    Blueprint.of(Player.class, state).onKernel(0)));
         }
         operator.prepare();
         Outsider director = new Outsider(recorder, process, false, vats.getFirst());

@@ -1,12 +1,12 @@
 package dev.vatline.simulator.diagnosis;
 
-import dev.vatline.node.Tuning;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Settings;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -42,8 +42,8 @@ final class Office {
                 .nodesPerRegion(1)
                 .replicas(1)
                 // A link that a test breaks must stay broken.
- .tuning(Tuning.DEFAULT.withoutDiversions())
-.settings(Settings.DEFAULT.with(caps))
+                .tuning(Tuning.DEFAULT.withoutDiversions())
+                .settings(Settings.DEFAULT.with(caps))
                 .start();
         client = world.clientProcess("teller", "east", options -> options.named("teller"))
                 .client();

@@ -6,11 +6,12 @@ import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
+
 class DiversionsTest {
     /** The longest that a call takes when some of its hops go through a third region. */
     private static final Duration DIVERTED = Duration.ofMillis(700);

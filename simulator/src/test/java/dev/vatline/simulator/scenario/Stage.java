@@ -1,6 +1,5 @@
 package dev.vatline.simulator.scenario;
 
-import dev.vatline.node.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
@@ -11,6 +10,7 @@ import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Census;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
+import dev.vatline.node.Tuning;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import dev.vatline.simulator.network.Host;
@@ -60,8 +60,8 @@ final class Stage {
                 .delays(CLIENT_TO_NODE, HOP)
                 .instantDisks()
                 // A route that a scenario holds must stay held.
- .tuning(Tuning.DEFAULT.withoutDiversions())
-.settings(Settings.DEFAULT.with(caps))
+                .tuning(Tuning.DEFAULT.withoutDiversions())
+                .settings(Settings.DEFAULT.with(caps))
                 .logTuning(SHORT_LOGS)
                 .start();
         diary = new Diary(world);

@@ -1,0 +1,61 @@
+# Abandoning lost kernels
+
+**Problem.** With replicas in one region, destroying it damaged the other two for good. Of 385 later payments between surviving vats, 19
+were debited and never credited, because their fences named lost frames. A sixth of the surviving vats could not be looked up, and
+`backup`, `drain`, `replace`, `override` and `break` refused.
+
+**The principle.** The protocol is already safe against a kernel that is infinitely slow. So abandoning one must let nothing run that
+would not have run, and must fail whatever would wait for ever. The difficulty is finding that. Ann calls Bob, who tail-calls into the lost
+region. Her watcher went with the work, and no survivor has a record of where. It may even have come out again, and be about to answer.
+
+## Finding what waits
+
+| Option | Why not |
+|---|---|
+| Break every unresolved promise | Three million of them, nearly all unharmed. |
+| Record at each hop where a watcher went | A cost on every call, for a day that may never come. |
+| Freeze the survivors, and repair their rows | A pause that grows with the data, and a frozen cluster if the command dies. |
+| Found the lost numbers again as empty kernels | No gaps in the map, but an old replica's files could meet the new group, and every link would still need mending. |
+| **Survey a consistent cut while the cluster runs** | Chosen. |
+
+The others were rejected on paper. Once no survivor hears the lost kernels, "this watcher is nowhere" and "this weight is held by nobody" can
+never become false. So a backup's cut is enough, and repairs may come late. The survey extends the simulator's recount to frames in flight. Each
+batch names the one before it, so two commands at once, or one repeated, cannot subtract twice.
+
+Releasing weight that the survey failed to see would collect a live object. So random runs also survey with nothing lost, in mid-flight and under faults, and
+must find nothing. That guards every later change to the rows.
+
+## Stranded frames
+
+A frame behind a lost one leaves the gate, or the link's mark of what has passed would never move. But then its sender would drop the position from
+its fence, and the *next* call would run: the deposit without the `open`. Three things prevent that.
+
+- The home tells the sender, and holds the mark back until that notice is acknowledged.
+- In a stream, the latest frame is never yet known to be stranded. So while a kernel knows of any, a handle keeps one earlier position too.
+- A reference that is known to be stranded breaks as after a cut, and is passed on as a broken promise, so it stops spreading.
+
+I considered letting every reference work again after the command. That runs calls out of order without anyone having asked, so it is a separate
+act: `--renew`. It exists because a program that keeps such a reference and never renews would otherwise be broken for good.
+
+## What was nearly wrong
+
+- **Order of the steps.** A vat whose shard was lost is kept alive only by that shard's weight. Repairing first would collect every such vat, so names are relisted first.
+  And lookups move to the heir only at the end, or `getOrCreate` would make a second vat.
+- **Net corrections.** Lost weight may be all that keeps a promise alive until an addition in flight arrives. So additions are applied at once, and taken off behind their frames.
+- **Fences into the lost kernel.** I let them count as passed. The simulator (seed 2813 then) passed such a reference to a kernel that had not heard yet, and its call ran out of order
+  in a kernel that was only cut off.
+- **The map's own replica** stayed on a dead node if the loss caught it moving, or if one node of the region had been heard a moment later than the rest: a few runs in 10,000.
+
+## Measured
+
+The random simulator loses one or two regions in a run in thirteen, and lets them come back alive.
+
+Nine processes on one busy machine, with 40 ms between regions, ran 400 three-party payments a second among 90 vats. One region was cut from a neighbour, and destroyed within a second.
+Twelve seconds later the command took 7 s and two surveys, and broke 3,986 promises. Between survivors 9,659 payments were debited, 9,619 credited and 40 refunded as stranded, with none in doubt.
+All 60 surviving vats kept their names, and the tables drained to zero. This was one run.
+
+## Left
+
+- The keys of `/call` that lost shards kept are forgotten. Refusing all keys of those shards for a day would be safe, and would stop a third of keyed calls.
+- A survey copies objects' rows only to drop them, and holds the cluster's counts in one process. It has not been run on a large cluster.
+- If the map has lost its majority too, the way out is still a backup.
