@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
             OverloadCommand.class,
             RecoverCommand.class,
             BalanceCommand.class,
+            MoveBenchCommand.class,
             SizesCommand.class,
             LogCommand.class
         })

@@ -61,6 +61,7 @@ public final class Homes {
     private final Mailboxes mailboxes;
     private final Table<Whereabouts> vats;
     private final Table<Long> departed;
+    private final Table<Integer> redirects;
 
     /** Where objects were last heard to be. This is not stored: a wrong or missing hint only costs a detour. */
     private final Map<Long, Integer> hints = new LinkedHashMap<>() {
@@ -78,6 +79,7 @@ public final class Homes {
         this.mailboxes = mailboxes;
         vats = store.table(Space.WHEREABOUTS, Whereabouts::write, Whereabouts::read);
         departed = store.table(Space.DEPARTED_OBJECTS, (vat, out) -> out.name(vat), Decoder::name);
+        redirects = store.table(Space.REDIRECTS, (home, out) -> out.number(home), Decoder::count);
     }
 
     /** This kernel if the vat is here, or else the one to ask next. */
@@ -191,8 +193,15 @@ public final class Homes {
         hints.put(object, home);
     }
 
+    /** As {@link #learn}, for a hint that no detour could bring again. */
+    void remember(long object, int home) {
+        learn(object, home);
+        redirects.put(object, 0, home);
+    }
+
     int hint(long object) {
-        return hints.isEmpty() ? NOWHERE : hints.getOrDefault(object, NOWHERE);
+        Integer home = hints.isEmpty() ? null : hints.get(object);
+        return home != null ? home : Objects.requireNonNullElse(redirects.peek(object, 0), NOWHERE);
     }
 
     private void noteGone(long name) {

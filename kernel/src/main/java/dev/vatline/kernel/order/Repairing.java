@@ -60,7 +60,7 @@ public final class Repairing {
                 tell(Fence.NONE, new MoveFrame.Told(vat, promise, ticket, Answer.of(Errors.outcomeLost())));
             case Repair.Disown(long ticket) -> protocol.transit.forget(ticket);
             case Repair.Redirect(long holder, long object, int home) -> {
-                protocol.homes.learn(object, home);
+                protocol.homes.remember(object, home);
                 Entry entry = Names.isPromise(holder) || protocol.homes.isHere(holder)
                         ? protocol.clists.edit(holder, object)
                         : null;

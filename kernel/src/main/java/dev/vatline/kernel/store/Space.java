@@ -130,7 +130,9 @@ public enum Space {
     /** (vat, name): an entry that stays until its vat's move has settled. */
     KEPT_ENTRIES(58),
     /** (vat, id): a continuation whose time came before its vat had arrived. */
-    DUE_ON_ARRIVAL(59);
+    DUE_ON_ARRIVAL(59),
+    /** (object, 0): where an object was found, after the way there had been abandoned. */
+    REDIRECTS(60);
 
     private static final List<Space> BY_CODE = List.of(values());
 

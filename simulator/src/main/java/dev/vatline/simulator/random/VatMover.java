@@ -17,7 +17,7 @@ final class VatMover {
 
     /** The vat was ended, a kernel was away for a minute, the mover's own session passed a low cap, or a region was lost. */
     private static final Set<String> EXCUSES =
-            Set.of("NoSuchVat", "MoveFailed", "ConnectionCut", "Abandoned", "NoSuchPlace");
+            Set.of("NoSuchVat", "MoveFailed", "ConnectionCut", "Abandoned", "Stranded", "NoSuchPlace");
 
     private final World world;
     private final Client client;
