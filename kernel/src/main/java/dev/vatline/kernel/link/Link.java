@@ -41,6 +41,8 @@ final class Link {
 
     private long lastSent;
     private long lastHeard;
+    private long resentSequence;
+    private long resentMillis;
     private long windowBytes;
     private long windowMillis;
     private long unreportedBytes;
@@ -193,9 +195,18 @@ final class Link {
         }
         long missing = outbox.acknowledged() + 1;
         if (missing <= outbox.sealed() && !flight.mayCarry(missing) && !outbox.unsent.startsWith(missing)) {
-            rewind(nowMillis);
+            resend(missing, nowMillis);
         } else if (isBlocked && (hasRoom() || maySendShared())) {
             transmitBy(nowMillis, true);
+        }
+    }
+
+    /** A frame that has just gone again in vain waits for the next probe, or a peer that refuses it would get it without end. */
+    private void resend(long missing, long nowMillis) {
+        if (missing != resentSequence || nowMillis - resentMillis >= settings.lazyMillis()) {
+            resentSequence = missing;
+            resentMillis = nowMillis;
+            rewind(nowMillis);
         }
     }
 

@@ -264,7 +264,7 @@ final class Operator {
     private void awaitHealth() {
         AdminClient admin = admin();
         List<String> problems = List.of();
-        for (long second = 0; second < PATIENCE.toSeconds(); second++) {
+        for (long endNanos = world.nowNanos() + PATIENCE.toNanos(); world.nowNanos() < endNanos; ) {
             AdminReply reply = world.await(admin.ask(new AdminRequest.Status()));
             problems = reply instanceof AdminReply.Reports reports
                     ? new Health(reports).problems()
