@@ -63,6 +63,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Parking](parking.md) | What waits behind a step with a bug, and the ways in which a failure went unseen |
 | [Ignored results](ignored-results.md) | How a failure reaches the operator when its caller never looks, and when it may be retried |
 | [Isolation](isolation.md) | Metering a program, stopping a call inside the JDK, and why forecasting its time failed |
+| [Libraries](libraries.md) | Judging a library as it runs, its static caches, saving its types, and vats' logs |
 | [Static fields](static-fields.md) | Accepting comparators and lookup tables, and still sharing nothing changeable |
 | [Revocation](revocation.md) | What a node that is cut off does with a revoked token |
 | [Upgrades](upgrades.md) | Changing a program under its saved objects |

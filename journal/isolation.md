@@ -93,3 +93,20 @@ middle column also has the older encoding of values, which matters only to the f
 The old meter asked the JVM what the thread had allocated after most JDK calls. That is now put off until about a mebibyte can
 have been, judged by the length of what calls return. A method with no call or loop is not metered. What is left in recursion is
 finding the thread's meter; passing it as an argument would change every signature, and was not tried.
+
+With class-path programs metered too, on a shared 32-core AMD EPYC virtual machine: these are whole turns
+with no kernel, in microseconds of processor time: the median of three alternating runs, and the worst.
+
+| Turn | Unmetered | On the class path | Deployed |
+|---|---|---|---|
+| One counter increment | 0.9 (1.0) | 1.5 (1.5) | 1.4 (1.6) |
+| 1,000 map updates | 14.0 (14.4) | 10.0 (16.1) | 14.8 (15.1) |
+| 10,000 steps of arithmetic | 9.6 (9.7) | 12.8 (12.9) | 11.6 (11.7) |
+| 3,200 recursive calls | 3.2 (4.6) | 15.6 (16.9) | 12.3 (12.6) |
+| Sorting and grouping 1,000 records in streams | 85 (89) | 130 (137) | 145 (149) |
+| 4,000 `BigDecimal` operations | 21 (23) | 36 (36) | 39 (41) |
+| Formatting 250 lines | 38 (43) | 47 (58) | 43 (69) |
+| 250 matches of a regular expression | 37 (40) | 30 (36) | 36 (38) |
+
+They come from `dev.vatline.runtime.MeterCost`, among the runtime's tests, with the argument `plain`, `class-path` or `deployed`. The machine was
+busy, so runs differ by up to half.

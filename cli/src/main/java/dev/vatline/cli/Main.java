@@ -6,6 +6,7 @@ import dev.vatline.cli.admin.BreakCommand;
 import dev.vatline.cli.admin.CyclesCommand;
 import dev.vatline.cli.admin.FailuresCommand;
 import dev.vatline.cli.admin.InspectCommand;
+import dev.vatline.cli.admin.LogsCommand;
 import dev.vatline.cli.admin.NodeCommand;
 import dev.vatline.cli.admin.NodesCommand;
 import dev.vatline.cli.admin.OverrideCommand;
@@ -69,6 +70,7 @@ public final class Main {
             CyclesCommand.class,
             ParkedCommand.class,
             FailuresCommand.class,
+            LogsCommand.class,
             NodesCommand.class,
             PlacementCommand.class,
             OverrideCommand.class,

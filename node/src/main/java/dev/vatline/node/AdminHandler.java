@@ -6,6 +6,7 @@ import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRouter;
+import dev.vatline.node.admin.LogFilter;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.Reading;
 import dev.vatline.node.charter.Amendment;
@@ -17,6 +18,7 @@ import dev.vatline.node.replica.ReplicaHost;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.runtime.logging.VatLog;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,12 +33,14 @@ final class AdminHandler {
     private final Self self;
     private final Shards shards;
     private final AdminRouter router;
+    private final VatLog vatLog;
     private final Consumer<Consumer<NodeReport>> reports;
 
-    AdminHandler(Self self, Shards shards, AdminRouter router, Consumer<Consumer<NodeReport>> reports) {
+    AdminHandler(Self self, Shards shards, AdminRouter router, VatLog vatLog, Consumer<Consumer<NodeReport>> reports) {
         this.self = self;
         this.shards = shards;
         this.router = router;
+        this.vatLog = vatLog;
         this.reports = reports;
     }
 
@@ -70,6 +74,7 @@ final class AdminHandler {
                 spans(request, tracer -> tracer.spansOf(read.trace(), AdminReply.Spans.MAX_OF_TRACE), reply);
             case AdminRequest.OutlineTraces outline ->
                 spans(request, tracer -> tracer.outlines(outline.traces()), reply);
+            case AdminRequest.ReadLogs(LogFilter filter) -> reply.accept(filter.read(vatLog));
             case AdminRequest.Sample _ -> {
                 shards.tell(shard -> shard.tracer.sampleNext(SAMPLED_REQUESTS));
                 reply.accept(new AdminReply.Done());

@@ -86,7 +86,7 @@ public final class Node implements Acceptor {
         map = new MapSync(firstLoop, self, machine.storage(), peers, tuning.checkInMillis(), new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), seeds.nextLong());
-        adminHandler = new AdminHandler(self, shards, adminRouter, this::report);
+        adminHandler = new AdminHandler(self, shards, adminRouter, opener.vatLog(), this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
         clients = new ClientAcceptor(
                 self,

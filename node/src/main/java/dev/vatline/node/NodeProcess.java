@@ -1,6 +1,5 @@
 package dev.vatline.node;
 
-import dev.vatline.kernel.Kernel;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.charter.Charter;
@@ -178,7 +177,7 @@ public final class NodeProcess implements AutoCloseable {
                         .name("vatline-program-loader")
                         .daemon()
                         .factory()));
-        return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings);
+        return KernelOpener.of(runtime);
     }
 
     private static ClassLoader loaderOf(List<Path> jars) {

@@ -38,7 +38,7 @@ final class NodeStarter {
 
     List<LogLine> logs() {
         return logs.stream()
-                .flatMap(log -> log.latest(_ -> true, Integer.MAX_VALUE).stream())
+                .flatMap(log -> log.lines().stream())
                 .sorted(Comparator.comparingLong(LogLine::timeMillis))
                 .toList();
     }
@@ -94,7 +94,7 @@ final class NodeStarter {
         VatRuntime runtime =
                 new VatRuntime(topology, plan.programs, load -> loop.schedule(plan.loadTime.toNanos(), load));
         logs.add(runtime.log());
-        return (id, rows, settings) -> {
+        return new KernelOpener(runtime.log(), (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
             Programs programs = calendar.watch(runtime.programs(id, settings));
             Programs timed = programs.runningWith(delivery -> {
@@ -104,6 +104,6 @@ final class NodeStarter {
                 return programs.run(delivery);
             });
             return plan.opener.open(id, rows, timed, settings);
-        };
+        });
     }
 }

@@ -10,6 +10,7 @@ import dev.vatline.node.charter.Placement;
 import dev.vatline.node.telemetry.Span;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.runtime.logging.LogLine;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -84,6 +85,9 @@ public sealed interface AdminReply {
         }
     }
 
+    /** Oldest first. */
+    record Logs(List<LogLine> lines, int silentNodes) implements AdminReply {}
+
     /** The quickest of a few. */
     record RoundTrip(long micros) implements AdminReply {}
 
@@ -92,6 +96,7 @@ public sealed interface AdminReply {
         switch (this) {
             case Spans spans -> Records.write(spans, out.tag(64));
             case RoundTrip(long micros) -> out.tag(65).number(micros);
+            case Logs logs -> Records.write(logs, out.tag(96));
             case Done _ -> out.tag(0);
             case Part part -> part.write(out.tag(48));
             case Chartered(Charter charter) -> out.tag(49).bytes(charter.encode());
@@ -132,6 +137,7 @@ public sealed interface AdminReply {
                 case 49 -> new Chartered(Charter.decode(in.bytes()));
                 case 64 -> Records.read(Spans.class, in);
                 case 65 -> new RoundTrip(in.number());
+                case 96 -> Records.read(Logs.class, in);
                 default -> throw Decoder.unknown("reply to an operator", tag);
             };
         });

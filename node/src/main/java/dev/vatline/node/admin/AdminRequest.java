@@ -95,6 +95,9 @@ public sealed interface AdminRequest {
     /** The first call and the last commit that each loop has of some traces. Gets {@link AdminReply.Spans}. */
     record OutlineTraces(List<TraceId> traces) implements AdminRequest {}
 
+    /** What the nodes still have of their vats' logs. Gets {@link AdminReply.Logs}. */
+    record ReadLogs(LogFilter filter) implements AdminRequest {}
+
     /** Has every node trace its next few requests. */
     record Sample() implements AdminRequest {}
 
@@ -119,6 +122,7 @@ public sealed interface AdminRequest {
             case Sample _ -> out.tag(66);
             case Sound sound -> Records.write(sound, out.tag(67));
             case Echo _ -> out.tag(68);
+            case ReadLogs read -> Records.write(read, out.tag(96));
             case ListTokens _ -> out.tag(6);
             case Copy copy -> Records.write(copy, out.tag(48));
             case ReadCharter _ -> out.tag(49);
@@ -150,6 +154,7 @@ public sealed interface AdminRequest {
                 case 66 -> new Sample();
                 case 67 -> Records.read(Sound.class, in);
                 case 68 -> new Echo();
+                case 96 -> Records.read(ReadLogs.class, in);
                 default -> throw Decoder.unknown("operator's request", tag);
             };
         });

@@ -81,6 +81,10 @@ public final class AdminRouter {
             case AdminRequest.ReadCharter _ -> askGroup(request, Charter.KEEPERS, reply);
             case AdminRequest.ListTraces _, AdminRequest.OutlineTraces _, AdminRequest.ReadTrace _ ->
                 ask(request, everyone(), answers -> AdminReply.Spans.merge(request, answers), reply);
+            case AdminRequest.ReadLogs(LogFilter filter) -> {
+                List<Integer> nodes = everyone();
+                ask(request, nodes, answers -> filter.merge(answers, nodes.size()), reply);
+            }
             case AdminRequest.Sample _ -> ask(request, everyone(), _ -> new AdminReply.Done(), reply);
             case AdminRequest.Sound sound -> askNode(request, sound.from(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());

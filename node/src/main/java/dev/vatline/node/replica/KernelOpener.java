@@ -3,8 +3,26 @@ package dev.vatline.node.replica;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.Settings;
+import dev.vatline.runtime.VatRuntime;
+import dev.vatline.runtime.logging.VatLog;
 
-/** Opens a kernel, with its programs, each time that a replica starts to lead. It is called on that replica's loop. */
-public interface KernelOpener {
-    Kernel open(int id, Rows rows, Settings settings);
+/**
+ * Opens a kernel, with its programs, each time that a replica starts to lead.
+ *
+ * @param vatLog where those programs log
+ */
+public record KernelOpener(VatLog vatLog, Opening opening) {
+    /** It is called on that replica's loop. */
+    public interface Opening {
+        Kernel open(int id, Rows rows, Settings settings);
+    }
+
+    public static KernelOpener of(VatRuntime runtime) {
+        return new KernelOpener(
+                runtime.log(), (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings));
+    }
+
+    public Kernel open(int id, Rows rows, Settings settings) {
+        return opening.open(id, rows, settings);
+    }
 }

@@ -1,7 +1,6 @@
 package dev.vatline.runtime.logging;
 
 import java.time.Instant;
-import java.util.Objects;
 import org.slf4j.event.Level;
 
 /**
@@ -25,7 +24,7 @@ public record LogLine(
         return new LogLine(timeMillis, vat, trace, level, logger, message, stack, true);
     }
 
-    int sizeChars() {
+    public int sizeChars() {
         return vat.length() + trace.length() + logger.length() + message.length() + stack.length();
     }
 
@@ -34,7 +33,7 @@ public record LogLine(
     public String toString() {
         String text = String.join(
                 " ",
-                Objects.toString(Instant.ofEpochMilli(timeMillis)),
+                Instant.ofEpochMilli(timeMillis).toString(),
                 level.name(),
                 vat + (trace.isEmpty() ? "" : " trace=" + trace) + (isUndone ? " (undone)" : ""),
                 logger + ":",

@@ -5,7 +5,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,9 +34,9 @@ public final class VatLog {
     private int charsInSecond;
     private boolean hasAnnouncedNodeLimit;
 
-    /** The newest lines that pass a test, oldest first. */
-    public List<LogLine> latest(Predicate<LogLine> wanted, int limit) {
-        return all().reversed().stream().filter(wanted).limit(limit).toList().reversed();
+    /** Oldest first. */
+    public synchronized List<LogLine> lines() {
+        return List.copyOf(latest);
     }
 
     /** Comes before a line's text is made, so that a line which is dropped costs little. */
@@ -75,10 +74,6 @@ public final class VatLog {
         while (keptChars > KEPT_CHARS) {
             keptChars -= costOf(latest.removeFirst());
         }
-    }
-
-    private synchronized List<LogLine> all() {
-        return List.copyOf(latest);
     }
 
     private static int costOf(LogLine line) {

@@ -22,6 +22,10 @@ final class Libraries {
         resources.computeIfAbsent(path, _ -> new ArrayList<>()).add(bytes);
     }
 
+    boolean isEmpty() {
+        return classes.isEmpty();
+    }
+
     boolean has(String internalName) {
         return classes.containsKey(internalName);
     }

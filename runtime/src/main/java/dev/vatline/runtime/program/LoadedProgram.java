@@ -34,11 +34,13 @@ public final class LoadedProgram extends MeteredCode {
         }
     }
 
+    private final boolean hasLibraries;
     private volatile Classes running;
 
     private LoadedProgram(Jar jar) {
         super(Budget.DEPLOYED);
         Map<String, ClassModel> models = jar.programClasses();
+        hasLibraries = !jar.libraries().isEmpty();
         Places places = new Places(models);
         Rewriter rewriter = new Rewriter(models, jar.libraries());
         new Inspector(models, rewriter, places).inspect();
@@ -49,13 +51,7 @@ public final class LoadedProgram extends MeteredCode {
         Origins origins =
                 Origins.during(() -> models.keySet().forEach(name -> classes.add(initialize(name, loader, places))));
         new Statics(loader, places, origins).check(classes);
-        // Conversions are the program's code, and are made here.
-        startBudget();
-        try {
-            addDurableTypes(classes, places);
-        } finally {
-            endBudget();
-        }
+        addDurableTypes(classes, places);
     }
 
     /** Throws {@link ProgramRefused} with every reason that the first failing stage found. */
@@ -86,7 +82,7 @@ public final class LoadedProgram extends MeteredCode {
     @Override
     public void endBudget() {
         super.endBudget();
-        if (Meter.current().wasAbortedIn(LoadedProgram::canChangeStatics)) {
+        if (hasLibraries && Meter.current().mayHaveAbortedIn(LoadedProgram::canChangeStatics)) {
             running = new Classes(running.loader.afresh());
         }
     }
@@ -152,14 +148,25 @@ public final class LoadedProgram extends MeteredCode {
         return error instanceof Meter.TurnAborted aborted ? aborted.reason : error.toString();
     }
 
+    /** It has a budget because it makes the program's conversions, which are metered code. */
+    private ObjectType describeDurable(Class<?> type) {
+        startBudget();
+        try {
+            ObjectType durable = ObjectType.of(type);
+            durable.interfaces().values().forEach(RemoteType::of);
+            return durable;
+        } finally {
+            endBudget();
+        }
+    }
+
     private void addDurableTypes(List<Class<?>> classes, Places places) {
         List<String> problems = new ArrayList<>();
         for (Class<?> type : classes) {
             String name = Places.nameOf(type);
             try {
                 if (Durable.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers())) {
-                    ObjectType durable = ObjectType.of(type);
-                    durable.interfaces().values().forEach(RemoteType::of);
+                    ObjectType durable = describeDurable(type);
                     if (durableTypes.put(durable.savedName(), durable) != null) {
                         problems.add(places.ofClass(name) + ": two classes are saved as " + durable.savedName());
                     }
@@ -168,7 +175,7 @@ public final class LoadedProgram extends MeteredCode {
                 Matcher member = MEMBER_AT_FAULT.matcher(error.getMessage());
                 String place = member.lookingAt() ? places.ofMember(name, member.group(1)) : places.ofClass(name);
                 problems.add(place + ": " + error.getMessage());
-            } catch (TypeNotPresentException | LinkageError error) {
+            } catch (TypeNotPresentException | LinkageError | Meter.TurnAborted error) {
                 problems.add(places.ofClass(name) + ": the class cannot be loaded: " + error);
             }
         }

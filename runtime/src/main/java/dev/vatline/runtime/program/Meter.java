@@ -38,6 +38,8 @@ public final class Meter {
     private static final int SMALL_CALL_BYTES = 4096;
 
     private static final int SHALLOW_STEPS = 128;
+    /** The JVM cuts a stack trace off at this many. */
+    private static final int RECORDED_FRAMES = 1024;
 
     /** The JVM verifies and initializes a class after it has been loaded, and at first interprets it. */
     private static final long FIRST_USE_NANOS = 2_000_000;
@@ -131,8 +133,12 @@ public final class Meter {
         return aborted != null;
     }
 
-    boolean wasAbortedIn(Predicate<StackTraceElement> code) {
-        return aborted != null && Arrays.stream(aborted.getStackTrace()).anyMatch(code);
+    boolean mayHaveAbortedIn(Predicate<StackTraceElement> code) {
+        if (aborted == null) {
+            return false;
+        }
+        StackTraceElement[] frames = aborted.getStackTrace();
+        return frames.length >= RECORDED_FRAMES || Arrays.stream(frames).anyMatch(code);
     }
 
     /** Loads a library's class. Whichever turn first needs it is not to blame for the time and the memory. */

@@ -3,7 +3,6 @@ package dev.vatline.simulator.saved;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
-import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
@@ -21,6 +20,7 @@ import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Loop;
@@ -188,7 +188,7 @@ final class SavedCluster implements AutoCloseable {
                             loop.execute(load);
                         }
                     });
-                    return (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings);
+                    return KernelOpener.of(runtime);
                 },
                 bug -> {
                     throw new AssertionError("a kernel threw", bug);

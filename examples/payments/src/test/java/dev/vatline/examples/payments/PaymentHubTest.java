@@ -63,8 +63,11 @@ class PaymentHubTest {
 
     @Test
     void theLogHasAFailuresCausesAndLimitsEachVat() {
-        assertThatThrownBy(() -> client.await(submit("{\"reference\": "))).hasMessageContaining("(Orders.java:");
+        String trace = "0af7651916cd43dd8448eb211c80319c";
+        var unreadable = client.traced("00-" + trace + "-b7ad6b7169203331-01", () -> submit("{\"reference\": "));
+        assertThatThrownBy(() -> client.await(unreadable)).hasMessageContaining("(Orders.java:");
         LogLine failure = world.logs().getLast();
+        assertThat(failure.trace()).isEqualTo(trace);
         assertThat(failure.isUndone()).isTrue();
         assertThat(failure.stack()).contains("Caused by: com.fasterxml.jackson.core", "PaymentHub.submit");
 
