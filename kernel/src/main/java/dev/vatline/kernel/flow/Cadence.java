@@ -15,7 +15,7 @@ public final class Cadence {
     private static final double NANOS_PER_TURN_A_SECOND = Integer.getInteger("trial.cadence", 250);
 
     private static final int EXCESS_GAIN = Integer.getInteger("trial.excess", 0);
-    private static final int ROUND_TRIP_PARTS = 8;
+    private static final int ROUND_TRIP_PARTS = Integer.getInteger("trial.parts", 8);
 
     private long sealedNanos;
     private double turns;
