@@ -38,11 +38,17 @@ public final class Window {
     /** The count's standard error at the soft limit is one part in the square root of this. */
     private static final int SAMPLES_IN_SOFT_LIMIT = 4096;
 
-    /**
-     * A narrow window doubles this often, since it also counts calls that are held and may never be delivered. It does not
-     * open all at once, or a surge would pour in whenever a failover kept credits away.
-     */
+    /** A narrow window must lapse, since it also counts calls that are held and may never be delivered. */
     private static final int NARROW_MILLIS = 1_000;
+
+    /** It then doubles this often. If it opened at once, a surge would pour in before any credit could close it. */
+    private static final int DOUBLING_MILLIS = 125;
+
+    /** It opens to at least about as many calls as a kernel holds before it is busy. */
+    private static final int LEAST_OPENED_BYTES = 256 << 10;
+
+    /** A link that has acknowledged nothing for this long may be failing over, and then no credit can come. */
+    private static final int STALLED_MILLIS = 250;
 
     /** It widens by one part in this many of what is delivered. */
     private static final int GROWTH = 8;
@@ -79,21 +85,35 @@ public final class Window {
         return (long) ((double) slowestBytesPerSecond * StrictMath.pow(2, halvingsLeft));
     }
 
-    /** Whether it is worth keeping even with nothing under way. */
+    /** Whether a source with nothing under way may only be between two leaders, and about to go on. */
+    public boolean isWorthKeeping(long nowMillis) {
+        return narrowUntilMillis + SILENT_LINK_MILLIS > nowMillis && narrowUntilMillis != 0;
+    }
+
+    /** Whether it is too soon for it to open. */
     public boolean isNewlyNarrow(long nowMillis) {
         return narrowUntilMillis > nowMillis;
     }
 
-    public long bytes(long softBytes, long nowMillis) {
-        long doublings = isNewlyNarrow(nowMillis) ? 0 : 1 + (nowMillis - narrowUntilMillis) / NARROW_MILLIS;
-        boolean isOpen = narrowUntilMillis == 0 || doublings >= Long.numberOfLeadingZeros(narrowBytes);
-        return isOpen ? softBytes : Math.min(narrowBytes << doublings, softBytes);
+    public long bytes(long softBytes) {
+        return narrowUntilMillis == 0 ? softBytes : Math.min(narrowBytes, softBytes);
     }
 
     /** Follows a credit for a call that had to queue. */
     public void narrow(long undeliveredBytes, long softBytes, long nowMillis) {
         narrowBytes = Math.max(sampleBytes(softBytes), undeliveredBytes - 1);
         narrowUntilMillis = nowMillis + NARROW_MILLIS;
+    }
+
+    /**
+     * Notes that the source is waiting. Only such time opens a window, so time with no leader or no connection does not.
+     *
+     * @param stalledMillis how long the link that the source last used has acknowledged nothing
+     */
+    public void waited(long stalledMillis, long nowMillis) {
+        boolean isFailingOver = stalledMillis > STALLED_MILLIS && stalledMillis < SILENT_LINK_MILLIS;
+        narrowBytes = isFailingOver ? narrowBytes : Math.max(2 * narrowBytes, LEAST_OPENED_BYTES);
+        narrowUntilMillis = nowMillis + (isFailingOver ? NARROW_MILLIS : DOUBLING_MILLIS);
     }
 
     /** Follows any other credit. */

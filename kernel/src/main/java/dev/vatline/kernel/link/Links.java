@@ -345,7 +345,8 @@ public final class Links {
         return link(receiver).outbox.open(self, bundle);
     }
 
-    long stalledMillis(int peer) {
+    /** How long frames to a kernel have waited with no acknowledgment of any. */
+    public long stalledMillis(int peer) {
         Link link = links.get(peer);
         return link == null ? 0 : link.stalledMillis(nowMillis);
     }

@@ -149,6 +149,12 @@ public final class Connections {
             debt.forgive();
             return 0;
         }
+        Connection row = connections.peek(vat, debt.connection());
+        if (row != null && isNarrow(row) && !row.window.isNewlyNarrow(store.timeMillis())) {
+            Objects.requireNonNull(connections.edit(vat, debt.connection()))
+                    .window
+                    .waited(links.stalledMillis(debt.kernel()), store.timeMillis());
+        }
         long pace = pace(vat, debt.connection(), debt.kernel());
         boolean isHeld = !isAhead(vat, debt.connection(), debt.kernel());
         return Math.min(
@@ -216,9 +222,11 @@ public final class Connections {
         if (isAheadOfItsOwn(vat, connection, kernel)) {
             return -1;
         }
-        return row == null
-                ? caps.softBytes()
-                : row.window.bytes(caps.softBytes(), store.timeMillis()) - row.undeliveredBytes;
+        return row == null ? caps.softBytes() : row.window.bytes(caps.softBytes()) - row.undeliveredBytes;
+    }
+
+    private boolean isNarrow(@Nullable Connection row) {
+        return row != null && row.window.bytes(caps.softBytes()) < caps.softBytes();
     }
 
     /** Bytes a second, for a connection that is past its window. */
@@ -231,9 +239,7 @@ public final class Connections {
 
     /** Whether a connection that is past its window waits for something that will catch up by itself. */
     private boolean isAhead(long vat, int connection, int kernel) {
-        Connection row = connections.peek(vat, connection);
-        return isAheadOfItsOwn(vat, connection, kernel)
-                || (row != null && row.window.bytes(caps.softBytes(), store.timeMillis()) < caps.softBytes());
+        return isAheadOfItsOwn(vat, connection, kernel) || isNarrow(connections.peek(vat, connection));
     }
 
     /** Whether a source has a long queue of its own in this kernel: for a link, or of answers to read. */
@@ -257,7 +263,7 @@ public final class Connections {
         boolean waits = row.isCut || !row.wantingRoom.isEmpty();
         // A credit comes when the count falls, but nothing comes when the link clears.
         boolean needsAlarm = waits && (hasRoom || hasMoreToTell || !isLinkClear);
-        boolean keepsWindow = row.undeliveredBytes <= 0 && row.window.isNewlyNarrow(store.timeMillis());
+        boolean keepsWindow = row.undeliveredBytes <= 0 && row.window.isWorthKeeping(store.timeMillis());
         if ((needsAlarm || keepsWindow) && row.reviewMillis == 0) {
             row.reviewMillis = store.timeMillis() + (needsAlarm && isLinkClear ? 1 : Window.HELD_POLL_MILLIS);
             alarms.set(
