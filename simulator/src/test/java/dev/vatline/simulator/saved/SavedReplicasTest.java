@@ -28,6 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every release must finish the work in the folders of three nodes that are checked in. See docs/storage.md. */
 class SavedReplicasTest {
@@ -36,9 +38,10 @@ class SavedReplicasTest {
     private static final String DEED = large("deed");
     private static final String WILL = large("will");
 
-    @Test
-    void finishesTheWorkInTheSavedFolders(@TempDir Path data) throws IOException {
-        SavedFolders.copy("format-1-replicated", data);
+    @ParameterizedTest
+    @ValueSource(strings = {"format-1-replicated", "format-2-replicated"})
+    void finishesTheWorkInTheSavedFolders(String name, @TempDir Path data) throws IOException {
+        SavedFolders.copy(name, data);
         finishWork(data);
     }
 
