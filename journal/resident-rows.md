@@ -51,7 +51,7 @@ for each call, the same three nodes took 68 µs.
 
 Each checkpoint's new pages were at first arrays of their own, and a young collection copied 79 MB on average. In arrays of a whole region it
 copied 32 MB. I expected G1 to free those at once, but dead pages in the old generation still pointed at them, and their allocation started a marking every
-six seconds. So these slabs are now used again. That did not shorten the median pause (15 ms before and after): the rest is decoded rows, and the cards that point to them.
+six seconds. So these slabs are now used again. That did not shorten the median pause (15 ms before, with huge pages, and after, without): the rest is decoded rows, and the cards that point to them.
 
 These runs had nine nodes 40 ms apart at scale 20, with 2 GiB heaps and two collector threads each, on an otherwise idle machine of 32 cores. They shared one disk, and every p50 was
 517 to 525 ms.
@@ -75,5 +75,7 @@ the leader's batch and the three files.
 - **A spilled row is still read on the loop**, and a space that has spilled once asks RocksDB about every new key from then on.
 - **A backlog is still slower.** `bench calls --kernels 1` took 31 µs for a call with 500,000 in flight, and 16 with 4,096, since rows no longer cancel within a batch.
 - **Followers that apply their entries 256 KiB at a time** were built, but the one comparison had large batches anyway and showed nothing (6.1 and 6.3 µs). It was not kept.
+- **A restart is slower**, since resident rows are read first. Side by side on a very busy machine, `bench sizes --only restart` first answered after 5.5 and 5.9 s,
+  against 4.6 and 5.4, and at five times the size after 4.9 s, against 3.0.
 - One record for a promise and its continuation was not built. It would save about one of a call's twelve writes.
 - The kernel still caches decoded rows and programs' recent rows, and sweeps of RocksDB are still cached. The last two now matter only after a spill.
