@@ -23,6 +23,16 @@ guard before it, since the JDK checks access against the caller.
 **Classes are metered when they are first needed.** Most of a library never is. The turn that loads one is excused the measured time and
 memory, and 2 ms more for verifying and first running it. That 2 ms is a guess. The other vats on the thread wait meanwhile.
 
+One run of each on three real nodes, on 32 cores with a load average of 70 to 100, so these are upper bounds. The jar was the payments example's, 5.8 MB.
+
+| Event | Time |
+|---|---|
+| `deploy`, `vats create` and `upgrade`, command line included | 7.2, 6.5 and 5.4 s |
+| The first signed JSON order, and the first in XML | 521 and 73 ms |
+| The median of 3,000 orders in turn | 6 to 9 ms |
+| The slowest order during an upgrade | 211 ms |
+| The slowest when the leader was killed, election and loading included | 2.1 s |
+
 ## Static state
 
 | Option | Verdict |

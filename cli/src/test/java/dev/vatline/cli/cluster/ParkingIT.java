@@ -7,16 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import java.util.spi.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** An upgrade with a faulty step, on real nodes and from the command line. */
 @Timeout(300)
-class ParkingIT {
+class ParkingIT extends OnThreeNodes {
     private static final String SOURCE = """
             package app;
             import dev.vatline.api.*;
@@ -34,22 +31,6 @@ class ParkingIT {
                 public Promise<Long> held() { return Promise.of(held); }
             }
             """;
-
-    @TempDir
-    Path folder;
-
-    private Launcher launcher;
-
-    @BeforeEach
-    void start() throws Exception {
-        launcher = Launcher.packaged(folder);
-        launcher.succeed("cluster up --nodes 3");
-    }
-
-    @AfterEach
-    void stop() throws Exception {
-        launcher.succeed("cluster down --delete");
-    }
 
     @Test
     void aFaultyStepIsParkedAndARollbackFinishesItsWork() throws Exception {

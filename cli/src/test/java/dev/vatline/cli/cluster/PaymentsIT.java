@@ -10,33 +10,14 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The payment hub and its libraries on real nodes, as an operator would run it. */
-class PaymentsIT {
+class PaymentsIT extends OnThreeNodes {
     private static final Path JAR = Path.of("../examples/payments/target/payments.jar");
     private static final String ANN = "DE89370400440532013000";
     private static final String BOB = "GB82WEST12345698765432";
-
-    @TempDir
-    Path folder;
-
-    private Launcher launcher;
-
-    @BeforeEach
-    void start() throws Exception {
-        launcher = Launcher.packaged(folder);
-        launcher.succeed("cluster up --nodes 3");
-    }
-
-    @AfterEach
-    void stop() throws Exception {
-        launcher.succeed("cluster down --delete");
-    }
 
     @Test
     void theHubIsCheckedDeployedAndUpgradedAndItsLogIsRead() throws Exception {
@@ -52,7 +33,8 @@ class PaymentsIT {
             Files.writeString(inside.getPath("version.txt"), "2");
         }
         assertThat(launcher.run("deploy payments.jar --check").output()).contains("ProgramExists");
-        launcher.succeed("upgrade payments.jar");
+        launcher.succeed("upgrade payments.jar --check");
+        assertThat(launcher.succeed("upgrade payments.jar").output()).contains("version 2 of 2");
 
         assertThat(submit(order("small", 5)).output()).contains("SETTLED");
         launcher.succeed("call hub approve large");
