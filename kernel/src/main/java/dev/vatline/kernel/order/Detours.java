@@ -54,12 +54,9 @@ final class Detours {
             if (arrived instanceof Call call) {
                 replies.reject(call, Errors.abandoned(next));
             }
-            // Unless the vat is known to have been there, it may live on, and no later call must run in this one's
+            // The vat may live on elsewhere, and then no later call must run in this one's
             // place.
-            finish(
-                    position,
-                    earlier,
-                    new MoveFrame.Reached(Position.NONE, MoveFrame.objectOf(arrived), next, !homes.knows(vat)));
+            finish(position, earlier, new MoveFrame.Reached(Position.NONE, MoveFrame.objectOf(arrived), next, true));
             return;
         }
 

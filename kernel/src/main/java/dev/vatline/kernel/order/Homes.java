@@ -145,10 +145,6 @@ public final class Homes {
         return vats.size() == 0 && departed.size() == 0;
     }
 
-    boolean knows(long vat) {
-        return vats.peek(vat, 0) != null;
-    }
-
     boolean isSettled(long vat) {
         Whereabouts row = vats.peek(vat, 0);
         return row == null || row.isSettled;

@@ -1,0 +1,76 @@
+# Moving a live vat
+
+**Problem.** A vat stayed in the kernel that made it, so a hot vat slowed its neighbours for good and new nodes got only new vats. Everything
+in the protocol assumed a fixed home: a fence is a set of positions on links into one kernel, a name says its home, and weights mean that a
+home does not know its holders.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| The old kernel stays the object's front | Correct at once, but every call pays a hop for ever. |
+| Every kernel switches, and the target waits for all of them | One kernel that is cut off stops the vat. |
+| Publish the move, and retire the forwarder once all have confirmed | A name does not say its vat, so each kernel needs a row for each moved object, or a sweep of all its c-lists and queued copies. A kernel that joins later needs the whole table. Both sides need the list of all kernels. |
+| Treat the old object as a resolved promise | A forwarder for each object, which lives as long as its idlest holder. |
+| **Relay with end-to-end positions, and find a vat through its makers** | Chosen. It involves only the source, the target and the birth kernel. |
+
+These were compared on paper. Only the last was built.
+
+## The rule
+
+*A frame for an object has not passed until it has passed where the object is.* A relayed frame leaves a stand-in at the gate until the home
+confirms. Pruning a fence, lingering and using a refill all rest on "known to have passed", so none of them changed. A kernel may change where it
+relays at any moment, since a frame whose predecessor took another way waits for that one's confirmation. So there are no epochs, any kernel is a
+valid address for any object, and what a holder believes about a home is a hint that lives in memory. A holder turns to the new home with the splice
+that shortening already had.
+
+Two earlier forms failed on paper.
+
+- *Count a frame as passed once it is forwarded.* Ann's kernel prunes `m1` from her fence, and her direct `m2` overtakes it.
+- *Confirm by the link's passed mark.* Two vats that move in opposite directions deadlock: each kernel's mark waits for the other's. Each relayed
+  frame is now confirmed by name.
+
+A model of 100 lines (one object, four holders, up to five kernels, links that reorder) passed 10,000 runs. Without the confirmation it broke
+order in 465 of 500, without the splice in 443, and without the wait for another way in 395.
+
+## The state
+
+Saved rows are copied by the page, and each change is sent in the batch that makes it. So a crash needs no recovery: the row and its frame commit together. The
+target writes them straight into its tables, and the cut only adds the vat's own row. No stored format changed, and rows are not keyed by vat, because
+each kind can be found from a table that is.
+
+A waiting call cannot go as a row, since its result has a place at the source. It is forwarded into the same index of its queue. Places, resolvers and
+tickets belong to no vat, and stay until they retire.
+
+## What the random runs catch
+
+Each rule was removed in turn, for 1,000 seeds of bare kernels with about six moves each.
+
+| Removed | Seeds that fail |
+|---|---|
+| The splice when a handle turns | 495 |
+| Answers that queued promises already had | 386 |
+| A paced object's alarm | 348 |
+| The relayed fence | 342 |
+| A timer that rings at the target before the cut | 244 |
+| Waiters after a promise's first | 156 |
+| An undone call following its vat | 89 |
+| A parked call's adopted references | 71 |
+| The wait for a frame that took another way | 55 |
+| Kept chains with promises | 38 |
+| Seams | The survey stopped at a kernel that spun |
+| Keeping an entry that is let go before the move has settled | 0 |
+| Copying again after another vat's cut in the same seal | 0 |
+
+The last two rest on argument alone.
+
+@@FIGURES@@
+
+## What is missing
+
+- An idle holder is not told. Its first call takes a detour, by way of the object's maker and the birth kernel if it has missed several moves, and its kernel then knows.
+- A vat that has moved keeps one row at its birth kernel and one at its home, and each of its objects one at its maker. That does not grow with the number of moves, but it means that a
+  kernel cannot be emptied and retired.
+- The pause grows with the calls that wait, also behind a parked turn.
+- A second move waits until all that the vat sent from its last kernel has passed, so a cut-off kernel delays it.
+@@ABANDON@@
