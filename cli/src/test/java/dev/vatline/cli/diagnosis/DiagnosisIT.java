@@ -125,7 +125,10 @@ class DiagnosisIT {
         assertThat(json(4, "inspect", "nobody", "--json").get("error").asString())
                 .contains("no vat");
         assertThat(run(2, "vats", "--connect", "127.0.0.1:1", "end", "ann")).contains("must come after");
+        assertThat(run(1, "vats", "end", "ann")).contains("Type its name", "nothing was ended");
         assertThat(run(0, "vats", "list")).contains("ann");
+        client.await(client.create("spare", Hoard.class, Blueprint.of(Hoarder.class)));
+        assertThat(run(0, "vats", "end", "spare", "--yes")).contains("Ended spare");
         assertThat(run(1, "call", "bob", "dam", "--timeout", "4"))
                 .containsSubsequence("Still waiting for promise p", "Timeout");
         assertThat(run(0, "vats", "--help")).contains("Exit codes", "create");
@@ -171,6 +174,7 @@ class DiagnosisIT {
                         options.addresses().stream().map(Object::toString).collect(Collectors.joining(","))));
         long startNanos = System.nanoTime();
         Process process = builder.start();
+        process.getOutputStream().close();
         List<Long> callMicros = new ArrayList<>(List.of(0L));
         while (!process.waitFor(Duration.ofMillis(5))) {
             if (cluster.nodes().get(2).isRunning()) {
