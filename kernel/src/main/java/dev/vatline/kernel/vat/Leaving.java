@@ -63,10 +63,7 @@ final class Leaving {
             protocol.places.settle(promise, Errors.moveFailed("it has ended, or is a client's session"));
         } else if (target == store.kernel()) {
             protocol.places.settle(promise, Outcome.Data.NOTHING);
-        } else if (protocol.abandonments.has(Names.maker(vat)) || protocol.abandonments.awaitsRepair()) {
-            protocol.places.settle(
-                    promise,
-                    Errors.moveFailed("the kernel that made it has been abandoned, or one is being abandoned now"));
+
         } else {
             moves.leaving.add(vat, new MoveOut(vat, vats.nameOf(vat), store.fresh(Names.Kind.RECORD), target, promise));
         }
@@ -92,7 +89,7 @@ final class Leaving {
 
     /** When a move next has a step to take, other than a page, by the steady clock. */
     long dueMillis(MoveOut move) {
-        if (move.canBeGivenUp() && isHopeless(move)) {
+        if (mustGiveUp(move)) {
             return nowMillis;
         }
         long patienceMillis = times(move).heardMillis + PATIENCE_MILLIS;
@@ -113,8 +110,8 @@ final class Leaving {
 
     /** Takes any step that is due. It may send frames to this kernel. */
     void advance(MoveOut peeked) {
-        if (peeked.canBeGivenUp() && isHopeless(peeked)) {
-            giveUp(edit(peeked), "a kernel that it needs has been abandoned");
+        if (mustGiveUp(peeked)) {
+            giveUp(edit(peeked), "a kernel that it needs has been abandoned, or one is being abandoned now");
         } else if (peeked.canBeGivenUp() && nowMillis >= times(peeked).heardMillis + PATIENCE_MILLIS) {
             giveUp(
                     edit(peeked),
@@ -198,6 +195,10 @@ final class Leaving {
         return (move.isRecorded || isHopeless(move))
                 && Arrays.stream(move.unpassed)
                         .allMatch(last -> protocol.links.passed(Position.sender(last)) >= Position.sequence(last));
+    }
+
+    private boolean mustGiveUp(MoveOut move) {
+        return move.canBeGivenUp() && (isHopeless(move) || protocol.abandonments.awaitsRepair());
     }
 
     /** Whether its birth kernel will never record it. Past the cut, this kernel must then point to the target for good. */

@@ -56,7 +56,8 @@ public final class Salvage {
     }
 
     /**
-     * Names come first. A vat whose shard was lost is kept alive by that shard's weight, which the repairs release.
+     * Names come after the first survey, which shows that no vat is between two kernels. They come before its repairs,
+     * which release the weight by which a lost shard keeps its vats alive.
      *
      * @param renews whether stranded references are to be renewed
      * @throws BackupException if a kernel did not take part
@@ -65,10 +66,13 @@ public final class Salvage {
         Map<Integer, List<Repair>> none = new TreeMap<>();
         map.liveKernels().forEach(seat -> none.put(seat.kernel(), List.of()));
         send(none, Map.of());
-        List<String> notes = map.unrepaired().isEmpty() ? List.of() : tools.relist(heirs());
+        List<String> notes = List.of();
         long brokenPromises = 0;
         for (int surveys = 1; surveys <= MOST_SURVEYS; surveys++) {
             Survey.Findings findings = survey(renews);
+            if (surveys == 1 && !map.unrepaired().isEmpty()) {
+                notes = tools.relist(heirs());
+            }
             send(findings.repairs(), findings.lastBatches());
             tools.repaired(findings);
             brokenPromises += findings.repairs().values().stream()
