@@ -45,7 +45,25 @@ a node that looks slow whenever it leads causes at most ten moves in an hour.
 An idle processor may lower its clock, which would make a new node look slow and keep it idle for good. So only a node with work can become slow by
 its arithmetic. That was reasoned, and not seen: the test machines do not scale their clocks.
 
+## Vats
+
+A report with a line for each vat would be 30,000 lines at the map's leader. So that leader says only how much work a kernel should give to which others, and the kernel
+picks the vats: larger ones first, and never its busiest. It finds out that a vat is pinned by asking once.
+
+| What was seen | Where | Rule now |
+|---|---|---|
+| Vats went to and fro for good, and even into the hot kernel. The plan had counted on room that an order would make, and that order found no vat that could leave. | Seeds 21 and 88 of the model | No order counts on another's success. |
+| Doubling left one kernel with 10 vats and one with 1. The plan had evened leading and following together, while followers were moving, and with slow turns a follower costs far less than a third. | The simulator | Vats even only what loops lead. |
+| Six replicas were copied to new nodes just before vats made that needless. | The same | Vats go first, and only a slow node's replicas go to a node that has not been measured. The same run now copies none. |
+
+A kernel's time falls by less than the share of its vats that leave, because it then batches less. So an order that helped does not lengthen the next rest.
+
 ## Left as it is
+
+Sessions do not move. In the simulator, with every call from a client, doubling the nodes halved each kernel's vats and gained only 1.5 times on the busiest node.
+
+No kernel can be retired, so a cluster that shrinks keeps its kernels on fewer nodes. Moving the vats out is not enough: a kernel also has sessions, the places of
+promises and a shard of the directory.
 
 In the simulator, a hand-over from a slow node added 37 ms to a call. Copying a replica added up to 130 ms to the kernel that the receiving node leads,
 because the newcomer takes a whole window of old log on that kernel's loop. That is why a slow follower is replaced only after half a minute.

@@ -93,6 +93,9 @@ public interface Kernel {
     /** The moves of vats, from here or to here, that this kernel has not finished with. */
     List<VatMove> moves();
 
+    /** The vats that this leader has handed over since the last call, for an operator. That may not have committed yet. */
+    List<VatMove> takeDepartures();
+
     /** All the failures that nobody observed, oldest first. There may be millions: {@link #examine} reads them by the page. */
     List<Unobserved> failures();
 

@@ -258,6 +258,11 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public List<VatMove> takeDepartures() {
+        return hosting.moving.takeDepartures();
+    }
+
+    @Override
     public List<Unobserved> failures() {
         return hosting.failures.list();
     }

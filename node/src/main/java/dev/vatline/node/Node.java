@@ -15,7 +15,9 @@ import dev.vatline.node.client.ClientAcceptor;
 import dev.vatline.node.clock.ClockComparison;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.map.MapSync;
 import dev.vatline.node.map.TokenCheck;
@@ -258,6 +260,11 @@ public final class Node implements Acceptor {
         }
 
         @Override
+        public void moved(ListedMove move) {
+            firstLoop.execute(() -> map.moved(move));
+        }
+
+        @Override
         public boolean mayFound(Charter charter, int group) {
             return map.mayFound(charter, group);
         }
@@ -293,6 +300,12 @@ public final class Node implements Acceptor {
         @Override
         public void measureLoad(Consumer<LoadReport> then) {
             load.measure(then);
+        }
+
+        @Override
+        public void shed(ShedOrder order) {
+            Shard owner = shards.of(order.kernel());
+            owner.loop.execute(() -> owner.shed(order));
         }
     }
 

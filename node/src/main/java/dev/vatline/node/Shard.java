@@ -11,6 +11,8 @@ import dev.vatline.node.client.LoopClients;
 import dev.vatline.node.clock.ClusterTime;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.load.Activity;
+import dev.vatline.node.load.ListedMove;
+import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.peer.ControlPath;
 import dev.vatline.node.peer.Lane;
@@ -29,7 +31,9 @@ import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.node.telemetry.Usage;
 import dev.vatline.platform.Loop;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
@@ -56,6 +60,8 @@ final class Shard implements PeerRouter.Listener {
         /** What was sent to the map's leader may have been lost. */
         void mapRouteChanged();
 
+        void moved(ListedMove move);
+
         boolean mayFound(Charter charter, int group);
     }
 
@@ -71,6 +77,7 @@ final class Shard implements PeerRouter.Listener {
     private final Outlet outlet;
     private final Meters meters;
     private final AtomicLong handedBytes = new AtomicLong();
+    private final Map<KernelDriver, VatShedder> shedders = new LinkedHashMap<>();
     private boolean isStopped;
 
     Shard(
@@ -174,6 +181,13 @@ final class Shard implements PeerRouter.Listener {
                 new Activity(busiest, keeper == null ? List.of() : keeper.moves()));
     }
 
+    /** An order for a kernel that no longer runs here is dropped, and the map's leader gives another. */
+    void shed(ShedOrder order) {
+        replicas.drivers().stream()
+                .filter(driver -> driver.id() == order.kernel())
+                .forEach(driver -> shedder(driver).take(order));
+    }
+
     void stop(Runnable then) {
         isStopped = true;
         replicas.close(then);
@@ -233,6 +247,12 @@ final class Shard implements PeerRouter.Listener {
             peers.tick();
             replicas.all().forEach(ReplicaHost::tick);
             clients.tick();
+            shedders.keySet().retainAll(replicas.drivers());
+            replicas.drivers().forEach(driver -> shedder(driver).tick());
         }
+    }
+
+    private VatShedder shedder(KernelDriver driver) {
+        return shedders.computeIfAbsent(driver, _ -> new VatShedder(driver, loop, outlet::moved));
     }
 }

@@ -6,10 +6,11 @@ import dev.vatline.bench.chain.PeakRun;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
 import dev.vatline.bench.load.OpenLoop;
+import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.inject.Conditions;
 import java.time.Duration;
 import java.util.List;
@@ -67,29 +68,29 @@ public final class BalanceBench {
             ClusterPlan.of(2 * settings.nodes).check();
         }
         progress.accept("starting " + plan.describe());
-        // A crowded kernel is relieved as soon as it has load, so that run is timed from its first call.
-        boolean isHot = settings.change == Change.HOT;
-        ChainBench.Settings load = PeakRun.farChains(
-                settings.scale, isHot ? Duration.ZERO : settings.warmUp, settings.length.plus(PERIOD), settings.seed);
+        ChainBench.Settings load =
+                PeakRun.farChains(settings.scale, settings.warmUp, settings.length.plus(PERIOD), settings.seed);
         try (LocalCluster cluster = LocalCluster.start(plan)) {
-            return PeakRun.movable(
-                    isHot ? PeakRun.Start.CROWDED : PeakRun.Start.EVEN,
-                    cluster,
-                    load,
-                    progress,
-                    new BalanceBench(settings, cluster, progress)::play);
+            return PeakRun.movable(cluster, load, progress, new BalanceBench(settings, cluster, progress)::play);
         }
     }
 
     private void play(ChainLog chains, Figures figures) {
-        try (LoadWatch watch = new LoadWatch(cluster)) {
+        try (Client client = Client.connect(cluster.operatorOptions())) {
+            if (settings.change == Change.HOT) {
+                progress.accept("moving the busiest vats into one kernel of each region");
+                PeakRun.crowd(client);
+            }
+            long crowdedNanos = System.nanoTime();
+            OpenLoop.sleep(settings.change == Change.HOT ? GAP : Duration.ZERO);
+            LoadWatch watch = new LoadWatch(cluster, client);
             long startNanos = System.nanoTime();
             long startMillis = System.currentTimeMillis();
             watch.read();
             watch(watch, PERIOD);
             long calmEndNanos = System.nanoTime();
             LoadWatch.Period before = watch.last(GAPS_PER_PERIOD);
-            long changedNanos = settings.change == Change.HOT ? startNanos : calmEndNanos;
+            long changedNanos = settings.change == Change.HOT ? crowdedNanos : calmEndNanos;
             change();
             evenSinceNanos = OptionalLong.empty();
             watch(watch, settings.length.minusNanos(System.nanoTime() - changedNanos));
@@ -156,7 +157,7 @@ public final class BalanceBench {
         }
     }
 
-    private static String describe(Move move, long startMillis) {
+    private static String describe(ListedMove move, long startMillis) {
         return "at " + (move.atMillis() - startMillis) / 1000 + " s, moved " + move.describe();
     }
 }

@@ -6,6 +6,7 @@ import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
+import dev.vatline.node.load.Activity;
 import dev.vatline.node.telemetry.Vitals;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,13 +14,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * Reads how much each node does, and which kernel each vat is in. It goes by the nodes' turns and processor time and by the
  * directory, and not by the measurements that the cluster itself acts on.
  */
-final class LoadWatch implements AutoCloseable {
+final class LoadWatch {
     private static final int PAGE = 1000;
 
     /** One figure of each node, for one second. */
@@ -29,10 +29,10 @@ final class LoadWatch implements AutoCloseable {
         }
     }
 
-    /** What the nodes did between two readings. */
+    /** What the nodes did between two readings. The turns leave out the calls to the one vat that has the most. */
     record Period(long startNanos, Rates turns, Rates cpuNanos) {}
 
-    private record Reading(long nanos, Map<Integer, Vitals> nodes) {}
+    private record Reading(long nanos, Map<Integer, Vitals> nodes, int hotNode, double hotCallsPerSecond) {}
 
     private final LocalCluster cluster;
     private final Client client;
@@ -40,21 +40,27 @@ final class LoadWatch implements AutoCloseable {
     private final Map<String, Integer> kernels = new HashMap<>();
     private long vatsMoved;
 
-    LoadWatch(LocalCluster cluster) {
+    LoadWatch(LocalCluster cluster, Client client) {
         this.cluster = cluster;
-        client = Client.connect(cluster.operatorOptions());
+        this.client = client;
     }
 
     void read() {
         Health health = cluster.health();
         Map<Integer, Vitals> nodes = new HashMap<>();
-        IntStream.range(0, cluster.nodes().size()).forEach(node -> {
+        int hotNode = 0;
+        double hotCalls = 0;
+        for (int node = 0; node < cluster.nodes().size(); node++) {
             NodeReport report = health.node(node);
             if (report != null) {
                 nodes.put(node, report.vitals());
+                for (Activity.Busy vat : report.activity().busiest()) {
+                    hotNode = vat.load().callsPerSecond() > hotCalls ? node : hotNode;
+                    hotCalls = Math.max(hotCalls, vat.load().callsPerSecond());
+                }
             }
-        });
-        readings.add(new Reading(System.nanoTime(), nodes));
+        }
+        readings.add(new Reading(System.nanoTime(), nodes, hotNode, hotCalls));
         List<Directory.Entry> page;
         String after = "";
         do {
@@ -72,8 +78,8 @@ final class LoadWatch implements AutoCloseable {
         Reading from = readings.get(Math.max(0, readings.size() - 1 - gaps));
         return new Period(
                 from.nanos,
-                rates(from, Vitals::turns),
-                rates(from, vitals -> vitals.usage().cpuNanos()));
+                rates(from, Vitals::turns, readings.getLast().hotCallsPerSecond),
+                rates(from, vitals -> vitals.usage().cpuNanos(), 0));
     }
 
     /** A vat that moves twice between two readings counts once. */
@@ -81,19 +87,15 @@ final class LoadWatch implements AutoCloseable {
         return vatsMoved;
     }
 
-    @Override
-    public void close() {
-        client.close();
-    }
-
     /** A node that missed a reading counts as idle. */
-    private Rates rates(Reading from, ToLongFunction<Vitals> counter) {
+    private Rates rates(Reading from, ToLongFunction<Vitals> counter, double hotVatsPart) {
         Reading to = readings.getLast();
         double[] perSecond = new double[cluster.nodes().size()];
         to.nodes.forEach((node, last) -> {
             Vitals first = from.nodes.getOrDefault(node, last);
             perSecond[node] = (counter.applyAsLong(last) - counter.applyAsLong(first)) * 1e9 / (to.nanos - from.nanos);
         });
+        perSecond[to.hotNode] -= hotVatsPart;
         var all = Arrays.stream(perSecond).summaryStatistics();
         return new Rates(all.getMax(), all.getAverage());
     }

@@ -10,6 +10,7 @@ import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import dev.vatline.cluster.Inspector;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalDouble;
@@ -71,9 +72,9 @@ final class Generator {
      *
      * @param shareOfCapacity if it is given, it sets the load in place of the settings' scale
      */
-    Figures run(PeakRun.Start start, OptionalDouble shareOfCapacity, BiConsumer<ChainLog, Figures> script) {
+    Figures run(boolean isMovable, OptionalDouble shareOfCapacity, BiConsumer<ChainLog, Figures> script) {
         Figures figures = new Figures();
-        Stopwatch stopwatch = start(start, () -> {
+        Stopwatch stopwatch = start(isMovable, () -> {
             if (shareOfCapacity.isEmpty()) {
                 return settings.scale();
             }
@@ -92,9 +93,9 @@ final class Generator {
         return figures;
     }
 
-    private Stopwatch start(PeakRun.Start start, DoubleSupplier scale) {
+    private Stopwatch start(boolean isMovable, DoubleSupplier scale) {
         meet("joined");
-        setUp(start);
+        setUp(isMovable);
         Stopwatch stopwatch = new Stopwatch(client, layout, settings, share.generator(), progress);
         meet("linked");
         if (settings.load() == ChainBench.Load.PEAK) {
@@ -111,7 +112,7 @@ final class Generator {
     }
 
     private Figures measure(Costs costs) {
-        Stopwatch stopwatch = start(PeakRun.Start.PINNED, settings::scale);
+        Stopwatch stopwatch = start(false, settings::scale);
         // A reading calls every desk and node at once. That is no part of the load, so no timed chain is under way.
         Duration margin = settings.warmUp().dividedBy(5);
         stopwatch.run(settings.warmUp().minus(margin), false);
@@ -151,16 +152,26 @@ final class Generator {
         }
     }
 
-    private void setUp(PeakRun.Start start) {
+    private void setUp(boolean isMovable) {
         progress.accept("creating " + numbers.size() + " of " + layout.stations.size() + " vats");
         Plan plan = layout.plan;
-        stations = Results.each(
-                client,
-                numbers,
-                number -> Promise.of(client.create(
-                        plan.nameOf(number),
-                        Station.class,
-                        Blueprint.of(StationVat.class, plan, number).onKernel(kernelOf(number, start)))));
+        stations = Results.each(client, numbers, number -> {
+            Blueprint station = Blueprint.of(StationVat.class, plan, number);
+            return Promise.of(client.create(
+                    plan.nameOf(number),
+                    Station.class,
+                    isMovable
+                            ? station.inRegion(layout.regions.get(plan.regionOf(number)))
+                            : station.onKernel(layout.kernelOf(number))));
+        });
+        if (isMovable) {
+            // A vat that is created on a kernel stays there, and one that is moved there need not.
+            Results.each(
+                    client,
+                    numbers,
+                    number -> client.frontDesk()
+                            .move(Move.to(plan.nameOf(number), layout.kernelOf(number), Move.Authority.OPERATOR)));
+        }
         meet("created");
         progress.accept("linking them");
         int accounts = settings.load() == ChainBench.Load.PEAK ? ACCOUNTS_PER_DESK : 0;
@@ -170,12 +181,6 @@ final class Generator {
                     .toList();
             return Promise.of(stations.get(index).open(chosen));
         });
-    }
-
-    /** Stations are numbered in the order of their popularity. */
-    private int kernelOf(int station, PeakRun.Start start) {
-        boolean isCrowded = start == PeakRun.Start.CROWDED && station < layout.stations.size() / 3;
-        return layout.kernelOf(isCrowded ? layout.plan.station(layout.plan.regionOf(station), 0) : station);
     }
 
     /** The calls a second that the cluster answers when it is never short of work. */

@@ -2,8 +2,10 @@ package dev.vatline.bench.chain;
 
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Nodes;
+import dev.vatline.bench.load.Results;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.LocalCluster;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.OptionalDouble;
 import java.util.function.BiConsumer;
@@ -14,18 +16,9 @@ public final class PeakRun {
     /** Between regions, one way. */
     public static final double DELAY_MILLIS = 40;
 
+    private static final ChainBench.Share SHARE = new ChainBench.Share("local", 0, 1);
     private static final int VATS_PER_NODE = 50;
     private static final double CHAINS_PER_SECOND = 20;
-
-    /** Where the vats start. */
-    public enum Start {
-        /** Spread evenly over the kernels, for good. */
-        PINNED,
-        /** Spread evenly, and free to move. */
-        EVEN,
-        /** As {@link #EVEN}, but the busiest third of each region's vats are in its first kernel. */
-        CROWDED
-    }
 
     private PeakRun() {}
 
@@ -57,7 +50,7 @@ public final class PeakRun {
             ChainBench.Settings settings,
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
-        return run(Start.PINNED, OptionalDouble.empty(), cluster, region, settings, progress, script);
+        return run(false, OptionalDouble.empty(), cluster, region, settings, progress, script);
     }
 
     /** As {@link #run}, with a share of the capacity in place of the settings' scale. It measures the capacity first. */
@@ -68,21 +61,34 @@ public final class PeakRun {
             ChainBench.Settings settings,
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
-        return run(Start.PINNED, OptionalDouble.of(share), cluster, region, settings, progress, script);
+        return run(false, OptionalDouble.of(share), cluster, region, settings, progress, script);
     }
 
     /** As {@link #run}, from the first region, with vats that the cluster may move. */
     public static Figures movable(
-            Start start,
             LocalCluster cluster,
             ChainBench.Settings settings,
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
-        return run(start, OptionalDouble.empty(), cluster, cluster.regions().getFirst(), settings, progress, script);
+        return run(true, OptionalDouble.empty(), cluster, cluster.regions().getFirst(), settings, progress, script);
+    }
+
+    /** Moves the most popular third of a {@link #movable} run's vats into the first kernel of their regions. */
+    public static void crowd(Client client) {
+        Layout layout = new Layout(client.clusterMap(), SHARE.run(), 0, VATS_PER_NODE);
+        Plan plan = layout.plan;
+        Results.each(
+                client,
+                layout.stations.subList(0, layout.stations.size() / 3),
+                station -> client.frontDesk()
+                        .move(Move.to(
+                                plan.nameOf(station),
+                                layout.kernelOf(plan.station(plan.regionOf(station), 0)),
+                                Move.Authority.OPERATOR)));
     }
 
     private static Figures run(
-            Start start,
+            boolean isMovable,
             OptionalDouble share,
             LocalCluster cluster,
             String region,
@@ -90,8 +96,7 @@ public final class PeakRun {
             Consumer<String> progress,
             BiConsumer<ChainLog, Figures> script) {
         try (Client client = Client.connect(cluster.clientOptions(region))) {
-            Figures figures = new Generator(client, settings, new ChainBench.Share("local", 0, 1), progress)
-                    .run(start, share, script);
+            Figures figures = new Generator(client, settings, SHARE, progress).run(isMovable, share, script);
             return figures.put("entries_after", (double) Nodes.checkAtRest(cluster, figures));
         }
     }

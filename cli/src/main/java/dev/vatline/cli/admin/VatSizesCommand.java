@@ -3,7 +3,7 @@ package dev.vatline.cli.admin;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.VatSizes;
 import dev.vatline.node.diagnosis.Words;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,7 +92,7 @@ public class VatSizesCommand extends Diagnosis<VatSizes> {
         printMoves(list.moves());
     }
 
-    private void printMoves(List<Move> all) {
+    private void printMoves(List<ListedMove> all) {
         if (!all.isEmpty() && moves > 0) {
             Columns columns = new Columns("MOVED", "WHAT", "FROM", "TO", "BECAUSE");
             all.stream()

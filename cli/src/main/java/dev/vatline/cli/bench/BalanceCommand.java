@@ -14,7 +14,7 @@ final class BalanceCommand extends Benchmark {
     @Parameters(
             paramLabel = "slow|hot|grow",
             description = "slow: one node stays at a quarter of its speed. hot: the busiest third of each region's"
-                    + " vats start in one kernel. grow: the cluster is doubled.")
+                    + " vats are put in one kernel. grow: the cluster is doubled.")
     private BalanceBench.Change change = BalanceBench.Change.SLOW;
 
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to start with, in three regions.")

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.MoveFrame.Step;
 import dev.vatline.kernel.link.Position;
@@ -10,8 +11,10 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.kernel.vat.MoveOut.Phase;
 import dev.vatline.wire.Outcome;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -24,6 +27,7 @@ final class Leaving {
     private static final long MOST_UNCONFIRMED_BYTES = 256 << 20;
 
     private static final int WINDOW_PAGES = 16;
+    private static final int MOST_DEPARTURES = 1000;
     private static final long OFFER_AGAIN_MILLIS = 200;
 
     /** By the steady clock. A new leader starts these again. */
@@ -37,6 +41,7 @@ final class Leaving {
     private final RowShipping shipping;
     private final Protocol protocol;
     private final Map<Long, Times> times = new HashMap<>();
+    private final List<VatMove> departures = new ArrayList<>();
     long nowMillis;
 
     Leaving(
@@ -176,7 +181,16 @@ final class Leaving {
         protocol.homes.point(move.vat, move.target, move.last);
         move.unpassed = protocol.links.hurryUnpassed();
         move.enter(Phase.CLEARING);
+        if (departures.size() < MOST_DEPARTURES) {
+            departures.add(move.describe(store.kernel()));
+        }
         return true;
+    }
+
+    List<VatMove> takeDepartures() {
+        List<VatMove> taken = List.copyOf(departures);
+        departures.clear();
+        return taken;
     }
 
     /** The target has just answered, and has all but the latest changes. */

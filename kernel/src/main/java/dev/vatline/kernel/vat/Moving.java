@@ -67,6 +67,10 @@ public final class Moving {
                 .toList();
     }
 
+    public List<VatMove> takeDepartures() {
+        return leaving.takeDepartures();
+    }
+
     /** When a seal next has something to do for a move, by the steady clock, or Long.MAX_VALUE. */
     public long dueMillis() {
         if (moves.isEmpty()) {

@@ -4,7 +4,7 @@ import dev.vatline.kernel.Census;
 import dev.vatline.log.ReplicaStatus.Role;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -73,7 +73,7 @@ public final class Health {
     }
 
     /** The cluster's latest moves, newest first. There are none while the map has no leader. */
-    public List<Move> moves() {
+    public List<ListedMove> moves() {
         Lead lead = lead(Charter.KEEPERS);
         NodeReport keeper = lead == null ? null : node(lead.node);
         return keeper == null ? List.of() : keeper.activity().moves();

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public final class Balancer {
     /** A loop that gains must stay below this much of the one that is relieved. */
-    private static final double MARGIN = 0.9;
+    static final double MARGIN = 0.9;
 
     /** With the load that it would leave on the loop that gains, and on the one that is relieved, and how far off those may be. */
     private record Option(Shift shift, double peak, double left, double doubt) {}
@@ -104,6 +104,7 @@ public final class Balancer {
         boolean mayCopy = leads || table.slowness(from) == 1 || table.hasStayedSlow(from);
         List<Integer> others = table.regionOf(from).stream()
                 .filter(node -> node != from && !table.isAvoided(node))
+                .filter(node -> table.slowness(from) > 1 || table.isKnown(node))
                 .toList();
         Stream<Integer> followers =
                 others.stream().filter(node -> leads && seat.replicas().contains(node));

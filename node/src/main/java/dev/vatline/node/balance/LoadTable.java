@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -35,13 +36,14 @@ public final class LoadTable {
     /** One loop of one node. */
     record Slot(int node, int loop) {}
 
-    /** Its work, and how far off that may be, are by loop and for a machine of the usual speed. */
+    /** Its work, the part of it that it leads, and how far off they may be, are by loop and for a machine of the usual speed. */
     private record Row(
             String region,
             double slowness,
             boolean hasBeenSlow,
             boolean hasStayedSlow,
             double[] work,
+            double[] led,
             double[] doubt) {}
 
     private final Map<String, List<Integer>> usableByRegion;
@@ -49,6 +51,7 @@ public final class LoadTable {
     private final Set<Integer> resting;
     private final Map<Integer, Row> rows = new LinkedHashMap<>();
     private final Map<String, Double> means = new HashMap<>();
+    private final Map<String, Double> ledMeans = new HashMap<>();
 
     /** The groups that are {@code resting} must not move for load or for the counts. */
     public LoadTable(
@@ -71,19 +74,14 @@ public final class LoadTable {
                                 speeds.hasBeenSlow(report),
                                 speeds.hasStayedSlow(report),
                                 new double[report.loops()],
+                                new double[report.loops()],
                                 new double[report.loops()]));
             }
         });
         seats.forEach(seat -> add(seat, 1));
         usableByRegion.forEach((region, nodes) -> {
-            List<Row> all = nodes.stream().map(this::row).toList();
-            double work =
-                    all.stream().flatMapToDouble(row -> Arrays.stream(row.work)).sum();
-            int loops = all.stream()
-                    .filter(row -> row.slowness == 1)
-                    .mapToInt(row -> row.work.length)
-                    .sum();
-            means.put(region, work / Math.max(1, loops));
+            means.put(region, mean(nodes, Row::work));
+            ledMeans.put(region, mean(nodes, Row::led));
         });
     }
 
@@ -144,6 +142,29 @@ public final class LoadTable {
         return Objects.requireNonNull(means.get(row(slot.node).region));
     }
 
+    /** The work of the kernels that a loop leads. */
+    double led(Slot slot) {
+        return row(slot.node).led[slot.loop];
+    }
+
+    double meanLed(Slot slot) {
+        return Objects.requireNonNull(ledMeans.get(row(slot.node).region));
+    }
+
+    /** Whether a kernel is staying where it is, and has been measured there for long enough. */
+    boolean isSettled(Seat seat) {
+        Measurements.Measured measured = measurements.kernels.get(seat.kernel());
+        return measured != null
+                && measured.isSteady()
+                && measured.node() == seat.replicas().getFirst()
+                && seat.leaving().isEmpty()
+                && seat.replicas().stream().allMatch(this::isUsable);
+    }
+
+    Slot leaderOf(Seat seat) {
+        return slot(seat.replicas().getFirst(), seat.kernel());
+    }
+
     double slowness(int node) {
         return row(node).slowness;
     }
@@ -158,8 +179,12 @@ public final class LoadTable {
 
     /** Whether a group has been measured for long enough where it is. */
     boolean isSteady(int group) {
-        Measurements.Measured measured = measurements.kernels.get(group);
-        return group == Charter.KEEPERS || (measured != null && measured.work().isSteady());
+        return group == Charter.KEEPERS || measurements.isSteady(group);
+    }
+
+    /** Whether the same holds for a node, and all that it leads. */
+    boolean isKnown(int node) {
+        return measurements.isKnown(node);
     }
 
     boolean isUsable(int node) {
@@ -192,11 +217,28 @@ public final class LoadTable {
         return share(seat, node) * work(seat.kernel());
     }
 
+    /** Slow nodes are meant to do nothing, so they have no part in the mean. */
+    private double mean(List<Integer> nodes, Function<Row, double[]> byLoop) {
+        List<Row> all = nodes.stream().map(this::row).toList();
+        double sum = all.stream().map(byLoop).flatMapToDouble(Arrays::stream).sum();
+        return sum
+                / Math.max(
+                        1,
+                        all.stream()
+                                .filter(row -> row.slowness == 1)
+                                .mapToInt(row -> row.work.length)
+                                .sum());
+    }
+
     private void add(Seat seat, int sign) {
         for (int node : seat.replicas()) {
             if (isUsable(node)) {
                 int loop = slot(node, seat.kernel()).loop;
                 row(node).work[loop] += sign * workOn(seat, node);
+                row(node).led[loop] += seat.kernel() != Charter.KEEPERS
+                                && seat.replicas().getFirst() == node
+                        ? sign * work(seat.kernel())
+                        : 0;
                 row(node).doubt[loop] += sign * share(seat, node) * doubt(seat.kernel());
             }
         }

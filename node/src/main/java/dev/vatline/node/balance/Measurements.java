@@ -1,20 +1,51 @@
 package dev.vatline.node.balance;
 
+import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.LoadReport;
 import java.util.HashMap;
 import java.util.Map;
 
 /** The latest report of each node, and of each kernel from whichever node led it last. */
 public final class Measurements {
-    /** A kernel's work, and the node that measured it. */
-    record Measured(int node, LoadReport.Work work) {}
+    /**
+     * A kernel's work, and the node that measured it.
+     *
+     * @param awaited how many more reports must come before they show the vats that it has given or taken
+     */
+    record Measured(int node, LoadReport.Work work, int awaited) {
+        boolean isSteady() {
+            return work.isSteady() && awaited == 0;
+        }
+    }
 
     final Map<Integer, LoadReport> nodes = new HashMap<>();
     final Map<Integer, Measured> kernels = new HashMap<>();
 
+    private final Map<Integer, Integer> reportCounts = new HashMap<>();
+
     public void add(int node, LoadReport report) {
         nodes.put(node, report);
-        report.kernels().forEach(work -> kernels.put(work.kernel(), new Measured(node, work)));
+        reportCounts.merge(node, 1, (count, _) -> Math.min(LoadHistory.WORK_PERIODS, count + 1));
+        for (LoadReport.Work work : report.kernels()) {
+            Measured last = kernels.get(work.kernel());
+            kernels.put(work.kernel(), new Measured(node, work, last == null ? 0 : Math.max(0, last.awaited - 1)));
+        }
+    }
+
+    /** Notes that vats are about to leave a kernel, or to come to it. */
+    void disturb(int kernel) {
+        kernels.computeIfPresent(kernel, (_, last) -> new Measured(last.node, last.work, LoadHistory.WORK_PERIODS));
+    }
+
+    /** Whether a node has reported for long enough, and each kernel that it leads is steady. */
+    boolean isKnown(int node) {
+        return reportCounts.getOrDefault(node, 0) == LoadHistory.WORK_PERIODS
+                && of(node).kernels().stream().allMatch(work -> isSteady(work.kernel()));
+    }
+
+    boolean isSteady(int kernel) {
+        Measured measured = kernels.get(kernel);
+        return measured != null && measured.isSteady();
     }
 
     LoadReport of(int node) {

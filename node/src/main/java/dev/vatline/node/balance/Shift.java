@@ -1,6 +1,6 @@
 package dev.vatline.node.balance;
 
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,8 +12,8 @@ public record Shift(Seat seat, int from, int to) {
         return !seat.replicas().contains(to);
     }
 
-    public Move.Kind kind() {
-        return seat.replicas().getFirst() == from ? Move.Kind.LEADER : Move.Kind.REPLICA;
+    public ListedMove.Kind kind() {
+        return seat.replicas().getFirst() == from ? ListedMove.Kind.LEADER : ListedMove.Kind.REPLICA;
     }
 
     public Seat result() {

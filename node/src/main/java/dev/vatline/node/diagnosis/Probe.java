@@ -12,7 +12,7 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Labels;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.wire.ClusterMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -78,7 +78,7 @@ public final class Probe {
         return rowsRead;
     }
 
-    List<Move> moves() {
+    List<ListedMove> moves() {
         return health.moves();
     }
 

@@ -5,7 +5,7 @@ import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Vats and clients' sessions, with how busy they are, what they have saved and what waits for them, and the latest moves. */
-public record VatSizes(List<Row> vats, long count, List<Move> moves, List<Integer> silentKernels) {
+public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<Integer> silentKernels) {
     private static final int MOST_VATS = 2_000_000;
 
     /** Which come first. */

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * @param busiest the few vats that took the most time in each kernel that it leads
  * @param moves the cluster's latest, newest first, if it leads the map
  */
-public record Activity(List<Busy> busiest, List<Move> moves) {
+public record Activity(List<Busy> busiest, List<ListedMove> moves) {
     public static final Activity NONE = new Activity(List.of(), List.of());
 
     /** A vat or a session, and the kernel that has it. */

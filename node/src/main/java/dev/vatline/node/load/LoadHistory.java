@@ -9,7 +9,9 @@ import java.util.TreeMap;
 
 /** Turns a node's measurements, one for each period between check-ins, into its {@link LoadReport}. */
 public final class LoadHistory {
-    private static final int WORK_PERIODS = 5;
+    /** How many periods a kernel's work is judged by. */
+    public static final int WORK_PERIODS = 5;
+
     private static final int SPEED_PERIODS = 10;
 
     /** An idle processor may lower its own clock, so a node that does less than this learns nothing bad about it. */

@@ -5,11 +5,13 @@ import dev.vatline.node.balance.Decision;
 import dev.vatline.node.balance.Measurements;
 import dev.vatline.node.balance.Rests;
 import dev.vatline.node.balance.Shift;
+import dev.vatline.node.balance.VatBalancer;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ShedOrder;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -35,6 +37,8 @@ public final class MapLeader {
 
         /** Calls on a node that has not checked in. It may be new, or know only keepers that have since left. */
         void summon(int node);
+
+        void order(int node, ShedOrder order);
     }
 
     private final Leadership leadership;
@@ -45,6 +49,8 @@ public final class MapLeader {
     private final List<Seat> settled = new ArrayList<>();
     private final Measurements measurements = new Measurements();
     private final Rests rests = new Rests();
+    private final VatBalancer vats = new VatBalancer(measurements);
+    private final List<ListedMove> vatMoves = new ArrayList<>();
     private final MoveLog moveLog;
     private Charter latest;
     private int lastSummoned;
@@ -74,8 +80,15 @@ public final class MapLeader {
         measurements.add(node, load);
     }
 
+    /** Lists vats that a kernel has given to another. */
+    public void moved(ListedMove move) {
+        if (vatMoves.size() < MoveLog.MOST_MOVES) {
+            vatMoves.add(move);
+        }
+    }
+
     /** The latest, newest first. */
-    public List<Move> moves() {
+    public List<ListedMove> moves() {
         return moveLog.moves();
     }
 
@@ -133,20 +146,27 @@ public final class MapLeader {
             }
         }
         settled.clear();
-        List<Move> moves = Planner.step(draft, roll, measurements, rests).stream()
+        for (ShedOrder order : Planner.shed(draft, roll, measurements, vats)) {
+            outlet.order(latest.map().kernel(order.kernel()).replicas().getFirst(), order);
+        }
+        List<ListedMove> moves = Planner.step(draft, roll, measurements, rests).stream()
                 .map(this::describe)
                 .toList();
         moves.forEach(move -> LOG.info("Moving {}", move.describe()));
+        moveLog.add(vatMoves);
         moveLog.add(moves);
         Charter next = draft.finish();
         if (next.version() > latest.version()) {
             commit(next, () -> {});
+        } else if (!vatMoves.isEmpty()) {
+            leadership.commit(() -> {});
         }
+        vatMoves.clear();
     }
 
-    private Move describe(Decision decision) {
+    private ListedMove describe(Decision decision) {
         Shift shift = decision.shift();
-        return new Move(
+        return new ListedMove(
                 loop.wallMillis(),
                 shift.kind(),
                 Charter.show(shift.seat().kernel()),

@@ -3,8 +3,11 @@ package dev.vatline.node.map;
 import dev.vatline.base.MalformedException;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
@@ -55,6 +58,8 @@ public final class MapSync implements MapLeader.Outlet {
 
         /** Ends a period of measurement, and gives its report to {@code then} on this loop. */
         void measureLoad(Consumer<LoadReport> then);
+
+        void shed(ShedOrder order);
     }
 
     private final Witnesses witnesses = new Witnesses();
@@ -145,6 +150,12 @@ public final class MapSync implements MapLeader.Outlet {
                 }
                 count(sender, keeper);
             }
+            case PeerMessage.Shed(ShedOrder order) -> listener.shed(order);
+            case PeerMessage.Moved(ListedMove move) -> {
+                if (keeper != null) {
+                    keeper.moved(move);
+                }
+            }
             case PeerMessage.Counted(long version, long term) -> {
                 unansweredCheckIns = 0;
                 routes.heard(Charter.KEEPERS, sender.node(), term);
@@ -197,6 +208,17 @@ public final class MapSync implements MapLeader.Outlet {
 
     public void settled(Seat seat, long version) {
         routes.send(Charter.KEEPERS, new PeerMessage.Settled(seat, version), true);
+    }
+
+    /** The list of moves lacks this one if the map has no leader now. */
+    public void moved(ListedMove move) {
+        LOG.info("Moved {}", Labels.printable(move.describe()));
+        routes.send(Charter.KEEPERS, new PeerMessage.Moved(move), true);
+    }
+
+    @Override
+    public void order(int node, ShedOrder order) {
+        channels.send(node, Lane.LINKS, new PeerMessage.Shed(order), true);
     }
 
     @Override

@@ -3,36 +3,37 @@ package dev.vatline.node.map;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The latest moves, in a row of the keepers' group, so that the list outlasts its leader. */
 final class MoveLog {
+    static final int MOST_MOVES = 100;
+
     private static final byte[] ROW = {1};
-    private static final int MOST_MOVES = 100;
 
     private final Rows rows;
-    private List<Move> moves;
+    private List<ListedMove> moves;
 
     MoveLog(Rows rows) {
         this.rows = rows;
         byte[] saved = rows.get(ROW);
-        moves = saved == null ? List.of() : Decoder.whole(saved, in -> in.list(Move::read));
+        moves = saved == null ? List.of() : Decoder.whole(saved, in -> in.list(ListedMove::read));
     }
 
     /** The newest first. */
-    List<Move> moves() {
+    List<ListedMove> moves() {
         return moves;
     }
 
     /** They are saved with the group's next commit. */
-    void add(List<Move> oldestFirst) {
+    void add(List<ListedMove> oldestFirst) {
         if (!oldestFirst.isEmpty()) {
             moves = Stream.concat(oldestFirst.reversed().stream(), moves.stream())
                     .limit(MOST_MOVES)
                     .toList();
-            rows.put(ROW, new Encoder().list(moves, Move::write).finish());
+            rows.put(ROW, new Encoder().list(moves, ListedMove::write).finish());
         }
     }
 }

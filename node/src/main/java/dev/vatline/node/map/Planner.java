@@ -7,8 +7,10 @@ import dev.vatline.node.balance.LoadTable;
 import dev.vatline.node.balance.Measurements;
 import dev.vatline.node.balance.Rests;
 import dev.vatline.node.balance.Shift;
+import dev.vatline.node.balance.VatBalancer;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
+import dev.vatline.node.load.ShedOrder;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -76,6 +78,16 @@ final class Planner {
         }
         planner.removeDrained();
         return planner.decisions;
+    }
+
+    /** Says which kernels should give vats away. It comes before a {@link #step}, since vats are cheaper to move than kernels. */
+    static List<ShedOrder> shed(CharterDraft draft, CheckIns roll, Measurements measurements, VatBalancer vats) {
+        return roll.isCalm()
+                ? vats.decide(
+                        new Planner(draft, roll, measurements, new Rests()).loads,
+                        draft.liveKernels(),
+                        roll.nowMillis())
+                : List.of();
     }
 
     /** Whether enough of a group is up for it to change its members. */
@@ -165,8 +177,8 @@ final class Planner {
                 .filter(seat ->
                         seat.replicas().contains(from) && !seat.replicas().contains(to))
                 .map(seat -> new Shift(seat, from, to))
-                .filter(shift -> mayEven(shift) && (giveLead || shift.kind() == Move.Kind.REPLICA))
-                .max(Comparator.comparing(shift -> shift.kind() == Move.Kind.LEADER))
+                .filter(shift -> mayEven(shift) && (giveLead || shift.kind() == ListedMove.Kind.REPLICA))
+                .max(Comparator.comparing(shift -> shift.kind() == ListedMove.Kind.LEADER))
                 .ifPresent(shift -> make(shift, "its node had more than its share of replicas"));
     }
 

@@ -2,7 +2,9 @@ package dev.vatline.node.peer;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.load.ShedOrder;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.List;
@@ -126,6 +128,12 @@ public sealed interface PeerMessage {
     /** Tells the leading keeper that a group's members are now the replicas of this seat, from this charter. */
     record Settled(Seat seat, long charterVersion) implements OfMap {}
 
+    /** From the leading keeper to a kernel's leader. */
+    record Shed(ShedOrder order) implements OfMap {}
+
+    /** Tells the leading keeper of vats that have moved, for its list. */
+    record Moved(ListedMove move) implements OfMap {}
+
     /** For comparing clocks. */
     sealed interface OfClocks extends ForNode {}
 
@@ -191,6 +199,8 @@ public sealed interface PeerMessage {
                 seat.write(out.tag(10));
                 out.number(charterVersion);
             }
+            case Shed(ShedOrder order) -> order.write(out.tag(50));
+            case Moved(ListedMove move) -> move.write(out.tag(51));
             case Counted(long charterVersion, long term) ->
                 out.tag(13).number(charterVersion).number(term);
             case AskTime(long askedMillis) -> out.tag(40).number(askedMillis);
@@ -253,6 +263,8 @@ public sealed interface PeerMessage {
             case 20 -> new Enlist(in.count());
             case 21 -> new Enlisted();
             case 22 -> new Funnel(in.count(), in.count());
+            case 50 -> new Shed(ShedOrder.read(in));
+            case 51 -> new Moved(ListedMove.read(in));
             case 40 -> new AskTime(in.number());
             case 41 -> new TellTime(in.number(), in.number(), in.number());
             case Tags.RELAYED ->

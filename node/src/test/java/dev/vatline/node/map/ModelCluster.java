@@ -1,14 +1,18 @@
 package dev.vatline.node.map;
 
+import dev.vatline.kernel.VatLoad;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.balance.Decision;
 import dev.vatline.node.balance.Measurements;
 import dev.vatline.node.balance.Rests;
+import dev.vatline.node.balance.VatBalancer;
+import dev.vatline.node.balance.VatChoice;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.load.LoadHistory;
+import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.load.Speed;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -16,6 +20,7 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,28 +28,46 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** The planner, with nodes that check in every second and measure every three, and moves that take a second. */
 final class ModelCluster {
     static final int DEAD_AFTER_SECONDS = 20;
 
+    /** A vat, with its work as a share of a core. */
+    static final class ModelVat {
+        final double work;
+        final boolean isPinned;
+        int kernel;
+
+        ModelVat(int kernel, double work, boolean isPinned) {
+            this.kernel = kernel;
+            this.work = work;
+            this.isPinned = isPinned;
+        }
+    }
+
+    final List<ModelVat> vats = new ArrayList<>();
     final Set<String> down = new HashSet<>();
     final Map<Integer, Integer> stalledPercent = new HashMap<>();
     final Map<Integer, Integer> computeFactors = new HashMap<>();
 
-    /** Each kernel's, as a share of a core. */
+    /** Each kernel's beside that of its {@link #vats}, as a share of a core. */
     IntToDoubleFunction work = _ -> 0;
 
     /** Each measurement of work is off by up to this share. */
     double noise;
 
     Charter charter;
+    int vatsMoved;
 
     private final Random random;
     private final CheckIns roll = new CheckIns(0, 1000, DEAD_AFTER_SECONDS * 1000L);
     private final Measurements measurements = new Measurements();
     private final Rests rests = new Rests();
     private final Map<Integer, LoadHistory> histories = new HashMap<>();
+    private final VatBalancer vatBalancer = new VatBalancer(measurements);
+    private final Set<Long> refused = new HashSet<>();
     private long seconds;
 
     ModelCluster(Layout layout, int nodesPerRegion, long seed) {
@@ -75,6 +98,7 @@ final class ModelCluster {
                     draft.put(new Seat(seat.kernel(), seat.region(), seat.replicas(), List.of()));
                 }
             }
+            Planner.shed(draft, roll, measurements, vatBalancer).forEach(this::shed);
             decisions.addAll(Planner.step(draft, roll, measurements, rests));
             charter = draft.finish();
         }
@@ -93,24 +117,48 @@ final class ModelCluster {
 
     /** With a follower at a third of its leader's work. */
     double busiestLoop() {
+        double[] works = works();
         Map<List<Integer>, Double> loops = new HashMap<>();
         for (Seat seat : kernels()) {
             for (int node : seat.replicas()) {
                 loops.merge(
                         List.of(node, seat.kernel() % charter.layout().kernelsPerNode()),
-                        work.applyAsDouble(seat.kernel())
-                                / (node == seat.replicas().getFirst() ? 1 : 3),
+                        works[seat.kernel()] / (node == seat.replicas().getFirst() ? 1 : 3),
                         Double::sum);
             }
         }
         return Collections.max(loops.values());
     }
 
+    private double[] works() {
+        double[] works = IntStream.range(0, kernels().size()).mapToDouble(work).toArray();
+        vats.forEach(vat -> works[vat.kernel] += vat.work);
+        return works;
+    }
+
+    private void shed(ShedOrder order) {
+        List<VatLoad> busiest = IntStream.range(0, vats.size())
+                .filter(vat -> vats.get(vat).kernel == order.kernel())
+                .mapToObj(vat -> new VatLoad(vat, "", 0, (long) (1e9 * vats.get(vat).work), 1000))
+                .sorted(Comparator.comparingLong(VatLoad::nanos).reversed())
+                .toList();
+        for (VatChoice choice : VatChoice.of(order, busiest, refused)) {
+            ModelVat vat = vats.get((int) choice.vat());
+            if (vat.isPinned) {
+                refused.add(choice.vat());
+            } else {
+                vat.kernel = choice.to();
+                vatsMoved++;
+            }
+        }
+    }
+
     private void checkIn() {
+        double[] works = works();
         Map<Integer, Map<Integer, Integer>> led = new HashMap<>();
         for (Seat seat : kernels()) {
             int leader = seat.replicas().getFirst();
-            double measured = work.applyAsDouble(seat.kernel())
+            double measured = works[seat.kernel()]
                     * computeFactors.getOrDefault(leader, 1)
                     * (1 + noise * random.nextDouble(-1, 1));
             led.computeIfAbsent(leader, _ -> new HashMap<>()).put(seat.kernel(), (int) (1e6 * Math.min(1, measured)));

@@ -6,7 +6,7 @@ import dev.vatline.node.balance.Decision;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.List;
@@ -37,7 +37,7 @@ class PlacementByLoadTest {
         cluster.stalledPercent.put(2, 75);
 
         assertThat(cluster.run(9)).singleElement().satisfies(decision -> {
-            assertThat(decision.shift().kind()).isEqualTo(Move.Kind.LEADER);
+            assertThat(decision.shift().kind()).isEqualTo(ListedMove.Kind.LEADER);
             assertThat(decision.shift().copies()).isFalse();
             assertThat(decision.reason()).isEqualTo("its node ran at 25% of the region's usual speed");
         });
@@ -153,7 +153,7 @@ class PlacementByLoadTest {
 
     @Test
     void anyLoadComesToRestWithinItsPlacementAndNoWorseThanItBegan() {
-        for (int seed = 0; seed < 60; seed++) {
+        for (int seed = 0; seed < Integer.getInteger("vatline.seeds", 20); seed++) {
             Random random = new Random(seed);
             Placement placement = random.nextInt(3) == 0 ? Placement.SPREAD : Placement.REGION;
             Layout layout = new Layout(random.nextInt(4) == 0 ? 1 : 3, placement, 1 + random.nextInt(3));

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.load.Move;
+import dev.vatline.node.load.ListedMove;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
@@ -52,9 +52,12 @@ class BalanceTest {
         assertThat(slowed).isGreaterThan(usual.plusMillis(15));
         assertThat(traffic.takeWorst()).isLessThan(usual.plusMillis(7));
         assertThat(operator.health().moves().getLast())
-                .extracting(Move::kind, Move::subject, Move::from, Move::reason)
+                .extracting(ListedMove::kind, ListedMove::subject, ListedMove::from, ListedMove::reason)
                 .containsExactly(
-                        Move.Kind.LEADER, "kernel 1", "east-1", "its node ran at 25% of the region's usual speed");
+                        ListedMove.Kind.LEADER,
+                        "kernel 1",
+                        "east-1",
+                        "its node ran at 25% of the region's usual speed");
         traffic.finish();
     }
 
@@ -67,7 +70,7 @@ class BalanceTest {
         SimulatedNode slow = world.node("east-3");
         slow.host().processor().setShare(0.25);
         world.run(ofSeconds(15));
-        List<Move> moves = operator.health().moves();
+        List<ListedMove> moves = operator.health().moves();
 
         SimulatedNode keeper =
                 world.nodes().get(operator.health().lead(Charter.KEEPERS).node());

@@ -12,6 +12,7 @@ import dev.vatline.node.charter.Founding;
 import dev.vatline.node.charter.Layout;
 import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Self;
+import dev.vatline.node.load.ShedOrder;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -99,6 +100,9 @@ class KeeperTest implements MapLeader.Outlet {
     public void publish(Charter committed) {
         self.adopt(committed);
     }
+
+    @Override
+    public void order(int node, ShedOrder order) {}
 
     @Override
     public void summon(int node) {}

@@ -9,9 +9,12 @@ import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A steady load on every kernel: as a client's session, as the first hop of a call and as the second. Calls are
@@ -53,21 +56,54 @@ final class Traffic {
 
     /** Returns after a second of load, with the times so far forgotten. */
     Traffic(World world) {
+        this(world, Traffic::placedStreams);
+    }
+
+    private Traffic(World world, Function<Traffic, List<Runnable>> streams) {
         this.world = world;
+        streams.apply(this).forEach(Runnable::run);
+        world.run(Duration.ofSeconds(1));
+        takeWorst();
+    }
+
+    /** The same calls through pairs of vats that are free to move, and that start in the kernels given for their numbers. */
+    static Traffic movable(World world, int vats, IntUnaryOperator kernels) {
+        return new Traffic(world, traffic -> traffic.movableStreams(vats, kernels));
+    }
+
+    private List<Runnable> movableStreams(int vats, IntUnaryOperator kernels) {
+        List<Runnable> streams = new ArrayList<>();
+        for (int vat = 0; vat < vats; vat += 2) {
+            Client client = clientOn(vat / 2 % world.kernelIds().size(), "caller-" + vat);
+            Tally first = createMovable(client, "movable-" + vat, kernels.applyAsInt(vat));
+            Tally second = createMovable(client, "movable-" + (vat + 1), kernels.applyAsInt(vat + 1));
+            streams.add(() -> send(client, first, second, 1));
+        }
+        return streams;
+    }
+
+    private static Tally createMovable(Client client, String name, int kernel) {
+        Tally tally = client.create(name, Tally.class, Blueprint.of(Counter.class));
+        client.await(client.frontDesk().move(Move.to(name, kernel, Move.Authority.OPERATOR)));
+        return client.await(tally);
+    }
+
+    private Client clientOn(int kernel, String name) {
+        String region = world.leaderOf(kernel).host().region();
+        return world.clientProcess(name, region, options -> options.onKernel(kernel))
+                .client();
+    }
+
+    private List<Runnable> placedStreams() {
         int kernels = world.kernelIds().size();
         List<Runnable> streams = new ArrayList<>();
         for (int kernel = 0; kernel < kernels; kernel++) {
-            int home = kernel;
-            String region = world.leaderOf(kernel).host().region();
-            Client client = world.clientProcess("load-" + kernel, region, options -> options.onKernel(home))
-                    .client();
+            Client client = clientOn(kernel, "load-" + kernel);
             Tally first = client.await(create(client, "first-" + kernel, (kernel + kernels / 3 + 1) % kernels));
             Tally second = client.await(create(client, "second-" + kernel, (kernel + kernels - 1) % kernels));
             streams.add(() -> send(client, first, second, 1));
         }
-        streams.forEach(Runnable::run);
-        world.run(Duration.ofSeconds(1));
-        takeWorst();
+        return streams;
     }
 
     static Tally create(Client client, String name, int kernel) {

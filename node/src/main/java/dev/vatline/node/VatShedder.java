@@ -1,0 +1,98 @@
+package dev.vatline.node;
+
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.VatMove;
+import dev.vatline.node.balance.VatChoice;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.load.ListedMove;
+import dev.vatline.node.load.ShedOrder;
+import dev.vatline.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Carries out one kernel's orders to give vats away, and tells of every vat that leaves it, for whatever reason. */
+final class VatShedder {
+    /** It starts with one move a second and doubles that, so that a node that has just started compiles under a light load. */
+    private static final int MOST_AT_ONCE = 32;
+
+    /** A vat that was asked and has stayed cannot move, or not then. It is passed over for this long. */
+    private static final long FIXED_MILLIS = 600_000;
+
+    /** Vats that leave for the same kernel and reason, in seconds that follow each other, are told of together. */
+    private record Way(int to, String reason) {}
+
+    private record Departures(String firstName, int count) {}
+
+    private final KernelDriver driver;
+    private final Loop loop;
+    private final Consumer<ListedMove> log;
+    private final Queue<VatChoice> chosen = new ArrayDeque<>();
+    private final Set<Long> asked = new HashSet<>();
+    private final Map<Way, Departures> untold = new LinkedHashMap<>();
+    private long askedMillis;
+    private String reason = "";
+    private int atOnce;
+
+    VatShedder(KernelDriver driver, Loop loop, Consumer<ListedMove> log) {
+        this.driver = driver;
+        this.loop = loop;
+        this.log = log;
+    }
+
+    /** Replaces what is left of the last order. */
+    void take(ShedOrder order) {
+        if (loop.steadyMillis() - askedMillis > FIXED_MILLIS) {
+            asked.clear();
+        }
+        chosen.clear();
+        driver.tell(kernel -> chosen.addAll(VatChoice.of(order, kernel.busiestVats(Integer.MAX_VALUE), asked)));
+        reason = order.reason();
+        atOnce = 1;
+        tick();
+    }
+
+    /** Once a second. */
+    void tick() {
+        noteDepartures(driver.kernel().takeDepartures());
+        if (!chosen.isEmpty()) {
+            driver.tell(this::askMore);
+        }
+    }
+
+    private void askMore(Kernel kernel) {
+        long underWay = kernel.moves().stream().filter(move -> !move.hasMoved()).count();
+        for (long count = underWay; count < atOnce && !chosen.isEmpty(); count++) {
+            VatChoice choice = chosen.remove();
+            askedMillis = asked.isEmpty() ? loop.steadyMillis() : askedMillis;
+            asked.add(choice.vat());
+            kernel.askToMove(choice.vat(), choice.to());
+        }
+        atOnce = Math.min(MOST_AT_ONCE, 2 * atOnce);
+    }
+
+    private void noteDepartures(List<VatMove> departed) {
+        for (VatMove move : departed) {
+            untold.merge(
+                    new Way(move.target(), asked.remove(move.vat()) ? reason : "it was asked for"),
+                    new Departures(move.name(), 1),
+                    (earlier, _) -> new Departures(earlier.firstName, earlier.count + 1));
+        }
+        if (departed.isEmpty()) {
+            untold.forEach((way, vats) -> log.accept(new ListedMove(
+                    loop.wallMillis(),
+                    ListedMove.Kind.VATS,
+                    vats.firstName + (vats.count == 1 ? "" : " and " + (vats.count - 1) + " more"),
+                    Charter.show(driver.id()),
+                    Charter.show(way.to),
+                    way.reason)));
+            untold.clear();
+        }
+    }
+}

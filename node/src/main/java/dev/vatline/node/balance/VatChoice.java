@@ -1,0 +1,45 @@
+package dev.vatline.node.balance;
+
+import dev.vatline.kernel.VatLoad;
+import dev.vatline.node.load.ShedOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** A vat that should leave its kernel, and for which. */
+public record VatChoice(long vat, int to) {
+    /**
+     * Picks vats for an order, larger ones first so that few have to move. The busiest stays, since it would be as busy
+     * anywhere and its pause would hold up the most calls.
+     *
+     * @param vats all that have had work, busiest first
+     * @param fixed those that are known not to move
+     */
+    public static List<VatChoice> of(ShedOrder order, List<VatLoad> vats, Set<Long> fixed) {
+        double thousandth = vats.stream().mapToLong(VatLoad::nanos).sum() / 1000.0;
+        List<VatLoad> left = new ArrayList<>(vats.stream()
+                .skip(1)
+                .filter(vat -> vat.nanos() > 0 && !fixed.contains(vat.vat()))
+                .toList());
+        double unmet = thousandth
+                * order.portions().stream().mapToInt(ShedOrder.Portion::wanted).sum();
+        List<VatChoice> choices = new ArrayList<>();
+        for (ShedOrder.Portion portion : order.portions()) {
+            double room = Math.min(unmet, thousandth * portion.wanted());
+            boolean isEmpty = true;
+            List<VatLoad> passedOver = new ArrayList<>();
+            for (VatLoad vat : left) {
+                if (vat.nanos() <= room || (isEmpty && room > 0 && vat.nanos() <= thousandth * portion.most())) {
+                    choices.add(new VatChoice(vat.vat(), portion.to()));
+                    room -= (double) vat.nanos();
+                    unmet -= (double) vat.nanos();
+                    isEmpty = false;
+                } else {
+                    passedOver.add(vat);
+                }
+            }
+            left = passedOver;
+        }
+        return choices;
+    }
+}
