@@ -48,7 +48,8 @@ act: `--renew`. It exists because a program that keeps such a reference and neve
 
 ## Measured
 
-The random simulator loses one or two regions in a run in thirteen, and lets them come back alive.
+The random simulator loses one or two regions in a run in thirteen, and lets them come back alive. 10,000 such runs, with 1.5 million deliveries, had no violation.
+In 8,261 of them a program saw a promise or a call fail from the loss, and in 680 a stranded one. Earlier batches found the last two faults above, and three in the checker itself.
 
 Nine processes on one busy machine, with 40 ms between regions, ran 400 three-party payments a second among 90 vats. One region was cut from a neighbour, and destroyed within a second.
 Twelve seconds later the command took 7 s and two surveys, and broke 3,986 promises. Between survivors 9,659 payments were debited, 9,619 credited and 40 refunded as stranded, with none in doubt.

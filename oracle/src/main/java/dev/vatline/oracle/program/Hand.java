@@ -123,7 +123,8 @@ final class Hand {
         }
         List<Ref> held = new ArrayList<>(refs);
         held.addAll(memory.rows.values());
-        held.removeIf(stage.self()::equals);
+        // A closed object may be collected unseen, and then no longer holds what is in its rows.
+        held.removeIf(ref -> !ref.isPromise() && (!memory.open || ref.equals(stage.self())));
         voice.note(new Event.Holds(stage.self(), held));
         stage.save(memory.write());
     }

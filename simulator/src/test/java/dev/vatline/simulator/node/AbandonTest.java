@@ -3,17 +3,23 @@ package dev.vatline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Failure.Certainty;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.base.Names;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.examine.Query;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Salvage;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.diagnosis.Breaker;
+import dev.vatline.node.diagnosis.Promises;
+import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulatedSalvage;
@@ -184,6 +190,26 @@ class AbandonTest {
         Tally fresh = client.create(
                 "fresh", Tally.class, Blueprint.of(Traffic.Counter.class).inRegion("south"));
         assertThat(client.await(fresh.count(1))).isEqualTo(1);
+    }
+
+    @Test
+    void aPromiseCanBeBrokenAgain() {
+        Deferred<Long> stuck = client.newPromise();
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+        abandon("south");
+
+        var probe = new dev.vatline.node.diagnosis.Probe(world.operator("east"), world::await, (_, _) -> {});
+        Breaker.breakPromise(
+                probe,
+                Words.name(
+                        Promises.list(probe, Query.Sieve.OLDEST, 1)
+                                .promises()
+                                .getFirst()
+                                .promise(),
+                        Names.Kind.PROMISE),
+                "enough");
+
+        assertThat(failure(stuck.promise()).type()).isEqualTo("BrokenByOperator");
     }
 
     @Test
