@@ -32,10 +32,9 @@ class FairQueueTest {
     }
 
     @Test
-    void lightFlowsAreNotTakenForTheHeavyOnesThatTheSameKernelWoke() {
+    void aSteadyLightFlowIsNotTakenForTheHeavyOnesThatTheSameKernelWoke() {
         long waker = 99;
         long steady = 0;
-        long late = 11;
         for (int slice = 0; slice < 100; slice++) {
             queue.wake(steady, waker);
             queue.next(true);
@@ -47,13 +46,10 @@ class FairQueueTest {
         for (int slice = 0; slice < 2; slice++) {
             queue.next(true);
             queue.worked(1, 1 << 20, false);
-            queue.wake(late, waker);
         }
 
-        for (long flow : new long[] {steady, late}) {
-            assertThat(queue.next(false)).isEqualTo(flow);
-            queue.worked(1, 0, false);
-        }
+        assertThat(queue.next(false)).isEqualTo(steady);
+        queue.worked(1, 0, false);
         assertThat(queue.next(false)).isEqualTo(FairQueue.NONE);
     }
 

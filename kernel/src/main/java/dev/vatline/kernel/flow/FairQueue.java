@@ -28,7 +28,6 @@ public final class FairQueue {
         long deficit;
         long earnedUntil;
         long waker;
-        long wokenAfterSlices;
         int lightSlices;
         boolean wasSlow;
         boolean isHeavy;
@@ -39,11 +38,9 @@ public final class FairQueue {
             this.deficit = deficit;
         }
 
-        /** A whole kernel is one waker, so the moment and the flows' past must agree too. */
+        /** A whole kernel is one waker, so the flows' past must agree too. */
         boolean isLike(Flow other) {
-            return waker == other.waker
-                    && wokenAfterSlices == other.wokenAfterSlices
-                    && (lightSlices < STEADY_SLICES || other.lightSlices == STEADY_SLICES);
+            return waker == other.waker && (lightSlices < STEADY_SLICES || other.lightSlices == STEADY_SLICES);
         }
     }
 
@@ -59,8 +56,6 @@ public final class FairQueue {
 
     /** What a flow would have had by now, if it had always been active. */
     private long fairShare;
-
-    private long slices;
 
     /** The flow of the last slice, if that was heavy. */
     private @Nullable Flow lastHeavy;
@@ -102,7 +97,6 @@ public final class FairQueue {
     /** Charges the flow that {@link #next} named. */
     public void served(long cost, boolean hasMore) {
         Flow flow = serving.element();
-        slices++;
         flow.deficit = Math.max(flow.deficit - cost, -MOST_QUANTA_OWED * quantum);
         flow.earnedUntil = fairShare;
         fairShare += cost / activeFlows();
@@ -157,7 +151,6 @@ public final class FairQueue {
         if (!flow.isActive) {
             flow.isActive = true;
             flow.waker = waker;
-            flow.wokenAfterSlices = slices;
             flow.deficit = Math.min(quantum, flow.deficit + fairShare - flow.earnedUntil);
             (mayGoAhead && flow.deficit > 0 && !flow.isHeavy ? fresh : backlogged).add(flow);
         }
