@@ -83,5 +83,5 @@ good clients for good, and ended their sessions. A refusal is now final only if 
 
 ## Draining is not shrinking
 
-Vats do not move between kernels, because a name includes its home. So a new node gets new kernels, and a drained node's kernels move
+A new node gets new kernels, which [take vats from the others](placement.md), and a drained node's kernels move
 whole. A cluster that shrinks keeps all its kernels, and runs more of them on each node.

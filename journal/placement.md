@@ -48,7 +48,7 @@ its arithmetic. That was reasoned, and not seen: the test machines do not scale 
 ## Vats
 
 A report with a line for each vat would be 30,000 lines at the map's leader. So that leader says only how much work a kernel should give to which others, and the kernel
-picks the vats: larger ones first, and never its busiest. It finds out that a vat is pinned by asking once.
+picks the vats: busier ones first, and never its busiest. Large ones go last, because copying a vat of 1 GiB raised its neighbours' p99 from 5 to 187 ms. It finds out that a vat is pinned by asking once.
 
 | What was seen | Where | Rule now |
 |---|---|---|

@@ -2,6 +2,10 @@ package dev.vatline.node;
 
 import dev.vatline.kernel.Kernel;
 import dev.vatline.kernel.VatMove;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.store.Space;
 import dev.vatline.node.balance.VatChoice;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.drive.KernelDriver;
@@ -52,7 +56,8 @@ final class VatShedder {
             asked.clear();
         }
         chosen.clear();
-        driver.tell(kernel -> chosen.addAll(VatChoice.of(order, kernel.busiestVats(Integer.MAX_VALUE), asked)));
+        driver.tell(kernel ->
+                chosen.addAll(VatChoice.of(order, kernel.busiestVats(Integer.MAX_VALUE), asked, this::savedBytes)));
         reason = order.reason();
         atOnce = 1;
         tick();
@@ -64,6 +69,12 @@ final class VatShedder {
         if (!chosen.isEmpty()) {
             driver.tell(this::askMore);
         }
+    }
+
+    private long savedBytes(long vat) {
+        return driver.kernel().examine(Query.of(Range.row(Space.SAVED_SIZES, vat, 0))).facts().stream()
+                .mapToLong(fact -> fact instanceof Fact.Sizes sizes ? sizes.bytes() : 0)
+                .sum();
     }
 
     private void askMore(Kernel kernel) {

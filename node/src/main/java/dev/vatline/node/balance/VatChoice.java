@@ -3,19 +3,37 @@ package dev.vatline.node.balance;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.node.load.ShedOrder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 
 /** A vat that should leave its kernel, and for which. */
 public record VatChoice(long vat, int to) {
+    /** A vat that has saved more than this takes long enough to copy that its neighbours notice. */
+    private static final long LARGE_BYTES = 64 << 20;
+
     /**
-     * Picks vats for an order, larger ones first so that few have to move. The busiest stays, since it would be as busy
+     * Picks vats for an order, busier ones first so that few have to move, and large ones only if there is no other. The busiest stays, since it would be as busy
      * anywhere and its pause would hold up the most calls.
      *
      * @param vats all that have had work, busiest first
      * @param fixed those that are known not to move
      */
-    public static List<VatChoice> of(ShedOrder order, List<VatLoad> vats, Set<Long> fixed) {
+    public static List<VatChoice> of(
+            ShedOrder order, List<VatLoad> vats, Set<Long> fixed, LongUnaryOperator savedBytes) {
+        Set<Long> passedOver = new HashSet<>(fixed);
+        List<VatChoice> choices;
+        do {
+            choices = pick(order, vats, passedOver);
+        } while (passedOver.addAll(choices.stream()
+                .map(VatChoice::vat)
+                .filter(vat -> savedBytes.applyAsLong(vat) > LARGE_BYTES)
+                .toList()));
+        return choices.isEmpty() ? pick(order, vats, fixed) : choices;
+    }
+
+    private static List<VatChoice> pick(ShedOrder order, List<VatLoad> vats, Set<Long> fixed) {
         double thousandth = vats.stream().mapToLong(VatLoad::nanos).sum() / 1000.0;
         List<VatLoad> left = new ArrayList<>(vats.stream()
                 .skip(1)

@@ -39,6 +39,7 @@ final class ModelCluster {
         final double work;
         final boolean isPinned;
         int kernel;
+        long savedBytes;
 
         ModelVat(int kernel, double work, boolean isPinned) {
             this.kernel = kernel;
@@ -142,7 +143,7 @@ final class ModelCluster {
                 .mapToObj(vat -> new VatLoad(vat, "", 0, (long) (1e9 * vats.get(vat).work), 1000))
                 .sorted(Comparator.comparingLong(VatLoad::nanos).reversed())
                 .toList();
-        for (VatChoice choice : VatChoice.of(order, busiest, refused)) {
+        for (VatChoice choice : VatChoice.of(order, busiest, refused, vat -> vats.get((int) vat).savedBytes)) {
             ModelVat vat = vats.get((int) choice.vat());
             if (vat.isPinned) {
                 refused.add(choice.vat());

@@ -57,6 +57,19 @@ class VatsByLoadTest {
     }
 
     @Test
+    void largeVatsMoveOnlyIfSmallOnesAreNotEnough() {
+        for (double work : List.of(0.06, 0.6)) {
+            ModelCluster cluster = filled(3, 0.1);
+            List<ModelVat> large = add(cluster, 0, 10, work);
+            large.forEach(vat -> vat.savedBytes = 1L << 30);
+            cluster.run(300);
+
+            assertThat(cluster.vatsMoved).isPositive();
+            assertThat(large.stream().anyMatch(vat -> vat.kernel != 0)).isEqualTo(work > 0.1);
+        }
+    }
+
+    @Test
     void twoHotVatsAreParted() {
         ModelCluster cluster = filled(20, 0.1);
         List<ModelVat> hot = add(cluster, 0, 2, 0.8);
