@@ -178,7 +178,7 @@ final class Machine implements Kernel {
     public List<Output> seal() {
         long startNanos = pressure.nanos();
         List<Output> outputs = new ArrayList<>();
-        hosting.moving.seal();
+        hosting.moving.seal(pressure);
         protocol.links.seal(outputs);
         hosting.clients.seal(outputs, pressure);
         protocol.clists.seal();

@@ -62,9 +62,7 @@ final class Arriving {
     }
 
     void copied(MoveFrame.Copied copied) {
-        MoveIn move = write(copied.vat(), copied.rows());
-        move.receivedBytes += copied.sizeBytes();
-        signal(move.source, Step.COPIED, move, move.receivedBytes);
+        write(copied.vat(), copied.rows()).receivedBytes += copied.sizeBytes();
     }
 
     void queued(MoveFrame.Queued queued) {
@@ -113,7 +111,7 @@ final class Arriving {
 
     boolean wantsPage(MoveIn move) {
         return switch (move.phase) {
-            case RECEIVING -> protocol.abandonments.has(move.source);
+            case RECEIVING -> move.confirmedBytes < move.receivedBytes || protocol.abandonments.has(move.source);
             case SETTLING -> protocol.abandonments.isRepaired(move.source);
             case DISCARDING, RELEASING -> true;
         };
@@ -121,7 +119,12 @@ final class Arriving {
 
     void turnPage(MoveIn peeked) {
         MoveIn move = moves.arriving.edit(peeked.vat);
-        if (move.phase == Phase.RECEIVING) {
+        if (move.phase == Phase.RECEIVING && !protocol.abandonments.has(move.source)) {
+move.confirmedBytes = Math.min(move.receivedBytes, move.confirmedBytes + rows.pageBytes);
+signal(move.source, Step.COPIED, move, move.confirmedBytes);
+return;
+}
+if (move.phase == Phase.RECEIVING) {
             move.phase = Phase.DISCARDING;
             rows.walk(move.vat, VatRows.WAITING, new RowWalk(), Long.MAX_VALUE, key -> dropWaiting(move.vat, key));
         } else if (move.phase == Phase.SETTLING) {

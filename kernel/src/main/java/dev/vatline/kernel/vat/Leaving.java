@@ -26,8 +26,8 @@ final class Leaving {
     /** It is also given up if the vat writes so much faster than the link that this much waits. */
     private static final long MOST_UNCONFIRMED_BYTES = 256 << 20;
 
-    private static final int WINDOW_PAGES = 16;
     private static final int MOST_DEPARTURES = 1000;
+    private static final int WINDOW_PAGES = 8;
     private static final long OFFER_AGAIN_MILLIS = 200;
 
     /** By the steady clock. A new leader starts these again. */
@@ -115,6 +115,10 @@ final class Leaving {
 
     /** Takes any step that is due. It may send frames to this kernel. */
     void advance(MoveOut peeked) {
+if (peeked.phase == Phase.COPYING && peeked.confirmedBytes == peeked.sentBytes) {
+// It may wait long for other moves' pages, and its target owes it nothing.
+times.remove(peeked.vat);
+}
         if (mustGiveUp(peeked)) {
             giveUp(edit(peeked), "a kernel that it needs has been abandoned, or one is being abandoned now");
         } else if (peeked.canBeGivenUp() && nowMillis >= times(peeked).heardMillis + PATIENCE_MILLIS) {

@@ -22,6 +22,10 @@ final class MoveIn {
     Phase phase = Phase.RECEIVING;
     RowWalk walk = new RowWalk();
     long receivedBytes;
+
+/** This lags while the kernel has no room for heavy work, which slows the source. */
+long confirmedBytes;
+
     long objects;
 
     MoveIn(long vat, long id, int source) {
@@ -36,7 +40,7 @@ final class MoveIn {
 
     void write(Encoder out) {
         walk.write(out.name(vat).name(id).number(source).choice(phase));
-        out.number(receivedBytes).number(objects);
+        out.number(receivedBytes).number(confirmedBytes).number(objects);
     }
 
     static MoveIn read(Decoder in) {
@@ -44,6 +48,7 @@ final class MoveIn {
         move.phase = in.choice(Phase.values());
         move.walk = RowWalk.read(in);
         move.receivedBytes = in.number();
+move.confirmedBytes = in.number();
         move.objects = in.number();
         return move;
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.Pressure;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.frame.Call;
@@ -16,9 +17,6 @@ import java.util.stream.Stream;
  * row and the frame that copies it commit together.
  */
 public final class Moving {
-    /** All moves together copy or clear one page this often, and the rest of the time is left to the vats. */
-    private static final long PAGE_MILLIS = 2;
-
     private final int self;
     private final Vats vats;
     private final Turns turns;
@@ -26,9 +24,12 @@ public final class Moving {
     private final Leaving leaving;
     private final Arriving arriving;
     private final Router router;
-    private long pageMillis = Long.MIN_VALUE;
+    private final PageTimer pagesIn;
+private final PageTimer pagesOut;
 
-    Moving(int self, Vats vats, Turns turns, MoveTables moves, Leaving leaving, Arriving arriving, Router router) {
+    Moving(int self, Vats vats, Turns turns, MoveTables moves, Leaving leaving, Arriving arriving, Router router, long pageBytes) {
+pagesIn = new PageTimer(pageBytes);
+pagesOut = new PageTimer(pageBytes);
         this.self = self;
         this.vats = vats;
         this.turns = turns;
@@ -76,28 +77,29 @@ public final class Moving {
         if (moves.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long dueMillis = Long.MAX_VALUE;
-        boolean wantsPage = moves.arriving.all().stream().anyMatch(arriving::wantsPage);
-        for (MoveOut move : moves.leaving.all()) {
-            dueMillis = Math.min(dueMillis, leaving.dueMillis(move));
-            wantsPage |= leaving.wantsPage(move);
-        }
-        return wantsPage ? Math.min(dueMillis, Math.max(pageMillis, leaving.nowMillis)) : dueMillis;
+        long dueMillis = wantsPageIn() ? pagesIn.dueMillis(leaving.nowMillis) : Long.MAX_VALUE;
+for (MoveOut move : moves.leaving.all()) {
+dueMillis = Math.min(dueMillis, leaving.dueMillis(move));
+if (leaving.wantsPage(move)) {
+dueMillis = Math.min(dueMillis, pagesOut.dueMillis(leaving.nowMillis));
+}
+}
+return dueMillis;
     }
 
     /** Comes first in a seal. Nothing after it may change a vat's saved rows. */
-    public void seal() {
+    public void seal(Pressure pressure) {
         if (moves.isEmpty()) {
             return;
         }
         moves.leaving.all().forEach(leaving::advance);
-        moves.arriving.all().stream()
-                .filter(move -> arriving.wantsPage(move) && takePage())
-                .forEach(arriving::turnPage);
+        if (wantsPageIn() && pagesIn.take(leaving.nowMillis, pressure)) {
+moves.arriving.all().stream().filter(arriving::wantsPage).forEach(arriving::turnPage);
+}
         sendChanges();
         boolean hasCut = false;
         for (MoveOut move : moves.leaving.all()) {
-            if (leaving.wantsPage(move) && takePage()) {
+            if (leaving.wantsPage(move) && pagesOut.take(leaving.nowMillis, pressure)) {
                 leaving.turnPage(move);
             }
             hasCut |= leaving.cut(move);
@@ -129,14 +131,12 @@ public final class Moving {
         }
     }
 
-    private void sendChanges() {
+    private boolean wantsPageIn() {
+return moves.arriving.all().stream().anyMatch(arriving::wantsPage);
+}
+
+private void sendChanges() {
         router.endStep();
         moves.leaving.all().forEach(leaving::sendChanges);
-    }
-
-    private boolean takePage() {
-        boolean isDue = pageMillis <= leaving.nowMillis;
-        pageMillis = isDue ? leaving.nowMillis + PAGE_MILLIS : pageMillis;
-        return isDue;
     }
 }
