@@ -90,7 +90,7 @@ public sealed interface Frame
     default void write(Encoder out) {
         switch (this) {
             case Call call -> call.writeFields(out.tag(0));
-            case MoveFrame move -> move.writeFields(out.tag(MoveFrame.TAG));
+
             case Count(long target, long change) ->
                 out.tag(1).name(target).flag(change < 0).number(Math.abs(change));
             case Watch watch ->
@@ -115,6 +115,7 @@ public sealed interface Frame
             }
             case Unseen unseen ->
                 out.tag(8).name(unseen.target).flag(unseen.mayRetry).names(unseen.via);
+            case MoveFrame move -> move.writeFields(out.tag(MoveFrame.TAG));
         }
     }
 

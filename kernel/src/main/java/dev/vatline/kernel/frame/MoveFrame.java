@@ -98,7 +98,14 @@ public sealed interface MoveFrame extends Frame {
 
     /** The object that a frame is for, or {@link Names#NONE}. */
     static long objectOf(Frame frame) {
-        long target = switch (inside(frame)) {
+        // Every frame comes this way, and most are of these two kinds.
+        long target =
+                frame instanceof Call call ? call.target() : frame instanceof Resolved ? Names.NONE : targetOf(frame);
+        return Names.kind(target) == Names.Kind.OBJECT ? target : Names.NONE;
+    }
+
+    private static long targetOf(Frame frame) {
+        return switch (inside(frame)) {
             case Call call -> call.target();
             case Count count -> count.target();
             case Close close -> close.target();
@@ -106,7 +113,6 @@ public sealed interface MoveFrame extends Frame {
             case Renew renew -> renew.target();
             default -> Names.NONE;
         };
-        return Names.kind(target) == Names.Kind.OBJECT ? target : Names.NONE;
     }
 
     /** The size of the rows or the values that it carries. */

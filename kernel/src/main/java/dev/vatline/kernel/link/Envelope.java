@@ -60,9 +60,10 @@ public final class Envelope {
         return Costs.FRAME_BYTES
                 + switch (frame()) {
                     case Call call -> call.steps().sizeBytes();
-                    case MoveFrame move -> move.sizeBytes();
+
                     case Frame.Resolved resolved -> resolved.answer().sizeBytes();
                     case Frame.Resolve(long _, Answer answer) -> answer.sizeBytes();
+                    case MoveFrame move -> move.sizeBytes();
                     default -> 0L;
                 };
     }

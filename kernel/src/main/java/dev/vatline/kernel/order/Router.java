@@ -143,8 +143,6 @@ public final class Router {
 
     private void act(Envelope envelope, @Nullable Frame frame) {
         switch (frame) {
-            case MoveFrame _ when envelope.isStranded() && isFromAbandoned(envelope) -> {}
-            case MoveFrame move -> actOnMove(move);
             case Call call -> call(call, envelope.isStranded());
             case Frame.Count count -> count(count);
             case Frame.Watch watch -> atPlace(watch.target(), place -> forwarding.watch(watch, place));
@@ -158,6 +156,8 @@ public final class Router {
             case Frame.Resolved resolved -> resolved(resolved, Position.sender(envelope.position()) != self);
             case Frame.Resolve resolve -> resolve(resolve);
             case Frame.Credit credit -> connections.credit(credit.charge(), credit.isBehind());
+            case MoveFrame _ when envelope.isStranded() && isFromAbandoned(envelope) -> {}
+            case MoveFrame move -> actOnMove(move);
         }
     }
 

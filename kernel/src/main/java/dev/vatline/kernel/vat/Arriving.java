@@ -120,11 +120,11 @@ final class Arriving {
     void turnPage(MoveIn peeked) {
         MoveIn move = moves.arriving.edit(peeked.vat);
         if (move.phase == Phase.RECEIVING && !protocol.abandonments.has(move.source)) {
-move.confirmedBytes = Math.min(move.receivedBytes, move.confirmedBytes + rows.pageBytes);
-signal(move.source, Step.COPIED, move, move.confirmedBytes);
-return;
-}
-if (move.phase == Phase.RECEIVING) {
+            move.confirmedBytes = Math.min(move.receivedBytes, move.confirmedBytes + rows.pageBytes);
+            signal(move.source, Step.COPIED, move, move.confirmedBytes);
+            return;
+        }
+        if (move.phase == Phase.RECEIVING) {
             move.phase = Phase.DISCARDING;
             rows.walk(move.vat, VatRows.WAITING, new RowWalk(), Long.MAX_VALUE, key -> dropWaiting(move.vat, key));
         } else if (move.phase == Phase.SETTLING) {

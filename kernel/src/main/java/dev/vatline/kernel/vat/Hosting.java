@@ -81,7 +81,8 @@ public final class Hosting {
                 moves,
                 new Leaving(store, agenda, vats, moves, vatRows, shipping, protocol),
                 new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, protocol),
-                protocol.router, vatRows.pageBytes);
+                protocol.router,
+                vatRows.pageBytes);
     }
 
     public void observe(Observer observer) {

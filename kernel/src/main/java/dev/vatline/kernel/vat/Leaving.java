@@ -115,10 +115,10 @@ final class Leaving {
 
     /** Takes any step that is due. It may send frames to this kernel. */
     void advance(MoveOut peeked) {
-if (peeked.phase == Phase.COPYING && peeked.confirmedBytes == peeked.sentBytes) {
-// It may wait long for other moves' pages, and its target owes it nothing.
-times.remove(peeked.vat);
-}
+        if (peeked.phase == Phase.COPYING && peeked.confirmedBytes == peeked.sentBytes) {
+            // It may wait long for other moves' pages, and its target owes it nothing.
+            times.remove(peeked.vat);
+        }
         if (mustGiveUp(peeked)) {
             giveUp(edit(peeked), "a kernel that it needs has been abandoned, or one is being abandoned now");
         } else if (peeked.canBeGivenUp() && nowMillis >= times(peeked).heardMillis + PATIENCE_MILLIS) {

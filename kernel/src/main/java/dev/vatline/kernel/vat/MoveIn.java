@@ -23,8 +23,8 @@ final class MoveIn {
     RowWalk walk = new RowWalk();
     long receivedBytes;
 
-/** This lags while the kernel has no room for heavy work, which slows the source. */
-long confirmedBytes;
+    /** This lags while the kernel has no room for heavy work, which slows the source. */
+    long confirmedBytes;
 
     long objects;
 
@@ -48,7 +48,7 @@ long confirmedBytes;
         move.phase = in.choice(Phase.values());
         move.walk = RowWalk.read(in);
         move.receivedBytes = in.number();
-move.confirmedBytes = in.number();
+        move.confirmedBytes = in.number();
         move.objects = in.number();
         return move;
     }

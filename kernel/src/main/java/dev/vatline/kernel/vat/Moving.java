@@ -1,7 +1,7 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.Pressure;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.Pressure;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.MoveFrame;
@@ -25,11 +25,19 @@ public final class Moving {
     private final Arriving arriving;
     private final Router router;
     private final PageTimer pagesIn;
-private final PageTimer pagesOut;
+    private final PageTimer pagesOut;
 
-    Moving(int self, Vats vats, Turns turns, MoveTables moves, Leaving leaving, Arriving arriving, Router router, long pageBytes) {
-pagesIn = new PageTimer(pageBytes);
-pagesOut = new PageTimer(pageBytes);
+    Moving(
+            int self,
+            Vats vats,
+            Turns turns,
+            MoveTables moves,
+            Leaving leaving,
+            Arriving arriving,
+            Router router,
+            long pageBytes) {
+        pagesIn = new PageTimer(pageBytes);
+        pagesOut = new PageTimer(pageBytes);
         this.self = self;
         this.vats = vats;
         this.turns = turns;
@@ -78,13 +86,13 @@ pagesOut = new PageTimer(pageBytes);
             return Long.MAX_VALUE;
         }
         long dueMillis = wantsPageIn() ? pagesIn.dueMillis(leaving.nowMillis) : Long.MAX_VALUE;
-for (MoveOut move : moves.leaving.all()) {
-dueMillis = Math.min(dueMillis, leaving.dueMillis(move));
-if (leaving.wantsPage(move)) {
-dueMillis = Math.min(dueMillis, pagesOut.dueMillis(leaving.nowMillis));
-}
-}
-return dueMillis;
+        for (MoveOut move : moves.leaving.all()) {
+            dueMillis = Math.min(dueMillis, leaving.dueMillis(move));
+            if (leaving.wantsPage(move)) {
+                dueMillis = Math.min(dueMillis, pagesOut.dueMillis(leaving.nowMillis));
+            }
+        }
+        return dueMillis;
     }
 
     /** Comes first in a seal. Nothing after it may change a vat's saved rows. */
@@ -94,8 +102,8 @@ return dueMillis;
         }
         moves.leaving.all().forEach(leaving::advance);
         if (wantsPageIn() && pagesIn.take(leaving.nowMillis, pressure)) {
-moves.arriving.all().stream().filter(arriving::wantsPage).forEach(arriving::turnPage);
-}
+            moves.arriving.all().stream().filter(arriving::wantsPage).forEach(arriving::turnPage);
+        }
         sendChanges();
         boolean hasCut = false;
         for (MoveOut move : moves.leaving.all()) {
@@ -132,10 +140,10 @@ moves.arriving.all().stream().filter(arriving::wantsPage).forEach(arriving::turn
     }
 
     private boolean wantsPageIn() {
-return moves.arriving.all().stream().anyMatch(arriving::wantsPage);
-}
+        return moves.arriving.all().stream().anyMatch(arriving::wantsPage);
+    }
 
-private void sendChanges() {
+    private void sendChanges() {
         router.endStep();
         moves.leaving.all().forEach(leaving::sendChanges);
     }
