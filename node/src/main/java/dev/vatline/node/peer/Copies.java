@@ -36,6 +36,11 @@ public final class Copies {
     private static final int LATE_BEATS = 4;
     private static final long LOSSY_MILLIS = 30_000;
 
+    /** Past about six a second, two of a loop's busy connections are often held up at once. */
+    private static final int FREQUENT_LOSSES = 24;
+
+    private static final double LOSS_MEMORY_MILLIS = 4_000;
+
     /** A twin that has not come in this time is no longer expected. */
     private static final long FORGET_MILLIS = 3_000;
 
@@ -59,6 +64,8 @@ public final class Copies {
     private final Map<Integer, Integer> packetsBySampledNode = new HashMap<>();
     private long reviewMillis = Long.MIN_VALUE;
     private long lossyUntilMillis = Long.MIN_VALUE;
+    private long frequentUntilMillis = Long.MIN_VALUE;
+    private double recentLosses;
     private long beats;
     private long beatUntil;
     private long second;
@@ -132,7 +139,13 @@ public final class Copies {
 
     /** Packets are being lost on a path to or from this node. */
     public void lossSeen() {
-        lossyUntilMillis = loop.steadyMillis() + LOSSY_MILLIS;
+        long now = loop.steadyMillis();
+        long sinceLastMillis = isLossy() ? now + LOSSY_MILLIS - lossyUntilMillis : LOSSY_MILLIS;
+        recentLosses = 1 + recentLosses * StrictMath.exp(-sinceLastMillis / LOSS_MEMORY_MILLIS);
+        lossyUntilMillis = now + LOSSY_MILLIS;
+        if (recentLosses >= FREQUENT_LOSSES) {
+            frequentUntilMillis = now + LOSSY_MILLIS;
+        }
     }
 
     /** The first nodes that packets go to are sampled, until they carry too few to show a loss. */
@@ -148,6 +161,10 @@ public final class Copies {
             packetsBySampledNode.merge(node, 1, Integer::sum);
         }
         return isSampled || isLossy();
+    }
+
+    boolean isLossFrequent() {
+        return loop.steadyMillis() < frequentUntilMillis;
     }
 
     boolean isLossy() {

@@ -12,9 +12,9 @@ import java.util.random.RandomGenerator;
  * their connection, and a loss holds up everything behind it for a round trip. At 1% that is a third of the time, so one
  * {@linkplain Copies second copy} would not do.
  *
- * <p>While packets are being lost, each of four more connections therefore carries the whole stream. They are written in
- * turn, so each has few packets to lose. The receiver takes every message from whichever has it first. At other times a
- * few messages are copied, to notice loss.
+ * <p>While losses are frequent, each of four more connections therefore carries the whole stream. They are written in
+ * turn, so each has few packets to lose. The receiver takes every message from whichever has it first. Rare losses get one
+ * such connection, and at other times a few messages are copied to notice them.
  */
 public final class LogCopies {
     private static final List<Lane> LANES =
@@ -98,7 +98,9 @@ public final class LogCopies {
         boolean isBulk = stream.count(packet.length, nowMillis) > MOST_BYTES_PER_SECOND
                 || channels.isBackedUp(member, Lane.REPLICATION);
         if (!isBulk && copies.isLossy()) {
-            stream.unsent.forEach(packets -> packets.add(packet));
+            int lanes = copies.isLossFrequent() ? LANES.size() : 1;
+            stream.unsent.subList(0, lanes).forEach(packets -> packets.add(packet));
+            stream.unsent.subList(lanes, LANES.size()).forEach(List::clear);
             if (!stream.isTakingTurns) {
                 takeTurn(stream);
             }
@@ -155,10 +157,12 @@ public final class LogCopies {
     private void takeTurn(Outgoing stream) {
         stream.lane = (stream.lane + 1) % LANES.size();
         List<byte[]> packets = stream.unsent.get(stream.lane);
-        stream.isTakingTurns = !packets.isEmpty();
-        if (stream.isTakingTurns) {
+        stream.isTakingTurns = stream.unsent.stream().anyMatch(waiting -> !waiting.isEmpty());
+        if (!packets.isEmpty()) {
             send(stream, LANES.get(stream.lane), packets);
             packets.clear();
+        }
+        if (stream.isTakingTurns) {
             channels.loop.schedule(TURN_NANOS, () -> takeTurn(stream));
         }
     }
