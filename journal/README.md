@@ -34,6 +34,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Resident rows](resident-rows.md) | Keeping waiting promises out of RocksDB, logging patches, and choosing the collector |
 | [Disk faults](disk-faults.md) | The last frame, bad sectors, full disks, `noexec`, and a short `MANIFEST` |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |
+| [Regions](regions.md) | Letting a commit travel with its packets, previews, loss, and a trial of running ahead |
 
 ## Nodes and the network
 

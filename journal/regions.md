@@ -50,6 +50,17 @@ A model of the injected wire chose between these. For a stream of 1 MB a second,
 connections and 119 with four. Striping each message over three of eight connections gave 124, and would need a buffer to restore the order. We had expected two copies to do, by counting
 writes where the wire loses segments. A stream of more than 2 MiB a second is not copied, so loss still hurts a kernel at several times the peak.
 
+**Copies with no loss.** On 30 separate machines, a call sent 5.7 kB with no loss injected, against 1.3 kB under `region`, and `far` had a p99 of 655 ms against 540. One late message
+turned on all four copies for 30 s. With real TCP on one machine the same happened, and `ss` showed why: BBR holds a busy connection to four packets for 2% of the time, to
+measure the round trip. Those stalls are real but rare, so they now get one copy. Four take about six stalls a second.
+
+| Three nodes, real TCP, no loss, two runs | `far` p99 | Cores a node | Bytes a call |
+|---|---|---|---|
+| Always four copies | 502, 530 | 0.55, 0.50 | 5,341, 5,236 |
+| **One, unless stalls are frequent** | 506, 532 | 0.49, 0.43 | 2,147, 2,123 |
+
+An earlier pair, on an overloaded machine, had p99s of 705 and 878. At 1% loss all four still come on.
+
 ## A destroyed region
 
 The worst chain over its floor, in the simulator, with machines that go silent:
@@ -60,10 +71,19 @@ The worst chain over its floor, in the simulator, with machines that go silent:
 | **Its followers tell their regions too** | | 1,770 ms |
 
 The first row was a surprise. Kernels no longer connect across regions, so the news reached few, and each hop paid a second to find a leader. About 1,400 ms of what is left is the election.
+On nine real processes at peak, the worst chain was 1,868 ms over its floor. It was 2,645 ms when the region came back cold, on the same six cores.
 Until the region is back, such a chain takes 370 ms more, because its hops then stay in one region.
 
 Two cases still need an operator, and neither loses anything. A second node restarts in the five seconds before the lost one has lost its vote: its disk might be old. Or the region is lost in the
 moment when a move gives it two of four voters.
+
+## What it costs
+
+Nine nodes at peak, three alternating pairs: 0.55, 0.57 and 0.52 cores a node against 0.51, 0.49 and 0.45 under `region`, and 3.9 to 4.4 packets a call against 3.5 to 3.9. They filled the six cores, and
+`far` had p99s of 783, 662 and 590 ms against 674, 549 and 487. On the 30 machines, with all four copies on, it was 0.67 cores against 0.52.
+
+Under `region`, a simulated load has the same times and packets as before, and 1% more bytes. Three pairs of `bench calls` gave 21.2, 18.3 and 14.3 thousand calls a second, against 21.7, 24.2 and 13.9 before: too
+noisy to show a small difference.
 
 ## Do the runs notice?
 
@@ -80,8 +100,8 @@ Each rule was removed in turn. The log's runs check every released packet agains
 | Holding requests after a new connection | 2 of the cluster's, and a named test |
 | The backup's stamp on a released packet | None, since few runs finish a backup. All three of `CutTest`'s spread seeds fail. |
 
-With every rule, 20,000 seeds of `sim --spread` and 10,000 of the log's runs with regions are clean. An earlier 20,000 had two failures, both of the harness: it judged a run while a client was
-between connections, and it killed a node while another was stalled.
+With every rule, 20,000 seeds of `sim --spread` and 10,000 of the log's runs with regions are clean. Two other batches of 20,000 had three failures, all of the harness: it judged a run while a client was
+between connections, and twice it killed a node just after another had stalled and lost its vote.
 
 ## Running ahead within a region: not kept
 
@@ -95,9 +115,10 @@ It stores no needs and cannot cancel a batch, so it is unsafe at any change of l
 | One disk syncs in 20 to 40 ms | 477, 602 | 595, 744 | 729, 867 | 128, 196 |
 | One node stops for 100 ms each second | 450, 534 | 450, 538 | 729, 883 | 84, 168 |
 | Real processes | 473, 519 | 463, 490 | 858, 918 | 98, 157 |
+| With 0.01% loss injected | 473, 555 | 523, 722 | | 95, 144 |
 | With 1% loss injected | 504, 567 | 517, 689 | | 107, 335 |
 
-The real rows are single runs, and two runs of the same build differ by 30 ms at p99. Running ahead also took half as many packets again, 6.5 a call against 4.3.
+The real rows are single runs, and runs of the same build differ by 60 ms or more at p99. Running ahead also took half as many packets again, 6.5 a call against 4.3.
 
 So it does reach the aim for `near` when all is well, and it misses the aim for `far` under loss, because every kernel of a region soon waits for the slowest
 follower of any. To keep it, it would have to switch itself off, and to be safe it would need stored needs, cancelled stretches that outlive checkpoints, and links

@@ -57,7 +57,7 @@ public final class RandomRun {
     private boolean isRestored;
     private @Nullable LostRegions loss;
     private final Set<String> survivors = new TreeSet<>();
-    private boolean isHealed;
+    private boolean areFaultsOn;
 
     private RandomRun(Setting setting) {
         this.setting = setting;
@@ -98,6 +98,7 @@ public final class RandomRun {
         CompletableFuture<?> started = director.client.saved();
         FaultSchedule schedule = world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(30, 400)));
         schedule.aimAtConsensus();
+        areFaultsOn = true;
         operator.start();
         if (setting.hasBugs()) {
             recorder.bugs.setActive(true);
@@ -130,7 +131,7 @@ public final class RandomRun {
 
         recorder.bugs.setActive(false);
         world.heal();
-        isHealed = true;
+        areFaultsOn = false;
         operator.finish();
         world.await(takeover);
         world.run(Duration.ofMillis(1));
@@ -140,7 +141,7 @@ public final class RandomRun {
 
     /** A node that stalls beside a dead one is a second failure, and until it ends the dead one cannot lose its vote. */
     private boolean mayStall() {
-        return !(isHealed && setting.chores().contains(Chore.OUTLIVE));
+        return areFaultsOn || !setting.chores().contains(Chore.OUTLIVE);
     }
 
     private void loseRegions(World world, Operator operator, String mayHaveEnded) {
