@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * Says how long the next batch should gather input before it is sealed. Each batch costs a sync, and a packet for each
- * peer, however little it holds. A quiet kernel pays that at once, and a busy one waits in proportion to its last batch.
+ * peer, however little it holds. A quiet kernel pays that at once, and a busy one waits in proportion to its last batch,
+ * or for its {@link Cadence}.
  */
 public final class Gathering {
     /** With this many batches committing, even a quiet kernel waits a little. */
@@ -29,7 +30,7 @@ public final class Gathering {
     /** A kernel that is behind gathers until all but one part in this many of the batch's time has gone to its work. */
     private static final int BEHIND_PARTS = 5;
 
-    public final Cadence cadence = new Cadence();
+    private final Cadence cadence = new Cadence();
     private long sealedNanos;
     private long interruptedNanos;
     private long busyNanos;

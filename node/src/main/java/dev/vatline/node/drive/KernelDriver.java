@@ -346,15 +346,10 @@ public final class KernelDriver {
         List<Runnable> then = waiting;
         unsealedBytes = 0;
 
-        long sealedNanos = loop.steadyNanos();
-        long turns = recorder.unsealedWork();
-        gathering.sealed(sealedNanos, turns, outputs);
+        gathering.sealed(loop.steadyNanos(), recorder.unsealedWork(), outputs);
         Runnable record = recorder.seal();
         List<Output> kept = leadership.isSpread() ? sendAhead(outputs) : outputs;
         Runnable committed = () -> {
-            if (turns > 0) {
-                gathering.cadence.committed(loop.steadyNanos() - sealedNanos);
-            }
             record.run();
             release(kept, then);
         };
