@@ -54,7 +54,7 @@
     <dependency>
       <groupId>org.xerial</groupId>
       <artifactId>sqlite-jdbc</artifactId>
-      <scope>test</scope>
+      <scope>runtime</scope>
     </dependency>
     <!-- Only so that its jar is built before PaymentsIT deploys it. -->
     <dependency>

@@ -4,6 +4,7 @@ import dev.vatline.cli.admin.AbandonCommand;
 import dev.vatline.cli.admin.BackupCommand;
 import dev.vatline.cli.admin.BreakCommand;
 import dev.vatline.cli.admin.CyclesCommand;
+import dev.vatline.cli.admin.ExportCommand;
 import dev.vatline.cli.admin.FailuresCommand;
 import dev.vatline.cli.admin.InspectCommand;
 import dev.vatline.cli.admin.LogsCommand;
@@ -78,6 +79,7 @@ public final class Main {
             TokenCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ExportCommand.class,
             ChaosCommand.class,
             AuthorityCommand.class,
             BenchCommand.class,

@@ -1,7 +1,9 @@
 package dev.vatline.node.backup;
 
+import dev.vatline.base.Rows;
 import dev.vatline.base.Rows.Row;
 import dev.vatline.kernel.store.Restored;
+import dev.vatline.kernel.vat.CutReader;
 import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
@@ -74,6 +76,27 @@ public record Restore(Path folder, Manifest manifest) {
                 read(kernel, seed::add, bytesRead);
                 seed.finish(founding.firstMembers(kernel), salt);
             }
+        }
+    }
+
+    /** Tells of all that programs had saved and sent. None of it can be trusted until this has returned. */
+    public void list(CutReader.Listener listener) {
+        CutReader reader = new CutReader(listener);
+        for (int kernel : allKernels()) {
+            Rows first = new SurveyReader.Copied();
+            read(
+                    kernel,
+                    row -> {
+                        if (CutReader.needsAtStart(row.key())) {
+                            first.put(row.key(), row.value());
+                        }
+                    },
+                    _ -> {});
+            read(kernel, reader.start(kernel, first), _ -> {});
+        }
+        if (!reader.finish()) {
+            throw new BackupException("a vat was between two kernels at this backup's cut. The backup can be restored,"
+                    + " but not exported: take another");
         }
     }
 

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** Gives a {@link Snapshot} to a {@link Surveyor}. It has the rows of only a few kernels at a time. */
 final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
     /** One kernel's rows. */
-    private record Copied(NavigableMap<byte[], byte[]> rows) implements Rows {
+    record Copied(NavigableMap<byte[], byte[]> rows) implements Rows {
+        Copied() {
+            this(new TreeMap<>(Arrays::compareUnsigned));
+        }
+
         @Override
         public byte @Nullable [] get(byte[] key) {
             return rows.get(key);
@@ -78,6 +82,6 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
     }
 
     private Copied rows(int kernel) {
-        return unfinished.computeIfAbsent(kernel, _ -> new Copied(new TreeMap<>(Arrays::compareUnsigned)));
+        return unfinished.computeIfAbsent(kernel, _ -> new Copied());
     }
 }

@@ -4,32 +4,61 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.StringJoiner;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Shows a table's key. Only the program knows its type, but strings and all but huge numbers are plain from their bytes. */
-final class TableKeys {
+public final class TableKeys {
     /** Eight bytes with the sign flipped, or text that ends with a zero and a one. */
     private static final Pattern PART =
             Pattern.compile("(?s)\\G(?:((?:[\\x80-\\x87].|\\x7F\\xFF).{6})|([^\\x00-\\x1F]*+)\\x00\\x01)");
 
     private TableKeys() {}
 
-    /** Any other key is shown in hexadecimal. */
-    static String show(byte[] key) {
-        StringJoiner parts = new StringJoiner(", ");
+    /** The name of the table, which a row's key starts with. */
+    public static String table(byte[] rowKey) {
+        return new String(rowKey, 0, nameLength(rowKey), UTF_8);
+    }
+
+    /** The rest of a row's key. */
+    public static byte[] key(byte[] rowKey) {
+        return Arrays.copyOfRange(rowKey, Math.min(nameLength(rowKey) + 1, rowKey.length), rowKey.length);
+    }
+
+    /** A key's strings and numbers, or nothing if it has other parts. */
+    public static Optional<List<Object>> parts(byte[] key) {
+        List<Object> parts = new ArrayList<>();
         Matcher part = PART.matcher(new String(key, ISO_8859_1));
         int end = 0;
         for (; part.find(); end = part.end()) {
             parts.add(
                     part.group(1) != null
-                            ? Long.toString(ByteBuffer.wrap(key).getLong(end) ^ Long.MIN_VALUE)
-                            : '"' + new String(key, end, part.end(2) - end, UTF_8) + '"');
+                            ? ByteBuffer.wrap(key).getLong(end) ^ Long.MIN_VALUE
+                            : new String(key, end, part.end(2) - end, UTF_8));
         }
-        return end == key.length && parts.toString().indexOf('\uFFFD') < 0
-                ? parts.toString()
-                : "0x" + HexFormat.of().formatHex(key);
+        return end == key.length && parts.toString().indexOf('\uFFFD') < 0 ? Optional.of(parts) : Optional.empty();
+    }
+
+    /** Any other key is shown in hexadecimal. */
+    static String show(byte[] key) {
+        return parts(key)
+                .map(parts -> parts.stream()
+                        .map(part -> part instanceof String text ? '"' + text + '"' : part.toString())
+                        .collect(Collectors.joining(", ")))
+                .orElseGet(() -> "0x" + HexFormat.of().formatHex(key));
+    }
+
+    private static int nameLength(byte[] rowKey) {
+        return IntStream.range(0, rowKey.length)
+                .filter(i -> rowKey[i] == 1)
+                .findFirst()
+                .orElse(rowKey.length);
     }
 }

@@ -12,10 +12,8 @@ import dev.vatline.values.PlainValues;
 import dev.vatline.values.ValueException;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +21,6 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one vat or client session has: its objects, c-list, continuations, timers and waiting mail. */
@@ -224,13 +221,7 @@ public record VatContents(
     }
 
     private static TableRow row(Fact.Saved row) {
-        byte[] key = row.key();
-        int end = IntStream.range(0, key.length)
-                .filter(i -> key[i] == 1)
-                .findFirst()
-                .orElse(key.length);
-        String rest = TableKeys.show(Arrays.copyOfRange(key, Math.min(end + 1, key.length), key.length));
-        return new TableRow(new String(key, 0, end, StandardCharsets.UTF_8), rest, plain(row.value()));
+        return new TableRow(TableKeys.table(row.key()), TableKeys.show(TableKeys.key(row.key())), plain(row.value()));
     }
 
     private static Reference reference(Probe probe, int kernel, Fact.Holding entry) {

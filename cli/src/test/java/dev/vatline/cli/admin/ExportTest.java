@@ -1,0 +1,196 @@
+package dev.vatline.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.client.Client;
+import dev.vatline.node.backup.Backup;
+import dev.vatline.node.backup.BackupException;
+import dev.vatline.simulator.World;
+import dev.vatline.values.directory.Move;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine;
+
+class ExportTest {
+    private static final int PURSES = 6;
+    private static final String SAVED = "SELECT sum(value) FROM rows WHERE table_name = 'cents' AND key = 'EUR'";
+    private static final String MOVING = """
+            SELECT coalesce(sum(arguments ->> 0), 0)
+            FROM (SELECT method, arguments FROM calls UNION ALL SELECT method, arguments FROM steps)
+            WHERE method IN ('deposit', 'send')""";
+
+    /** Money is in a row, then in a step, then in a call. */
+    public interface Purse extends Remote {
+        Promise<Void> pay(long cents, Purse payee, String note);
+
+        Promise<Void> deposit(long cents, String note);
+
+        Purse find(Purse other);
+    }
+
+    /** Its steps. */
+    public interface PurseSteps {
+        Promise<Void> send(long cents, Purse payee, String note);
+    }
+
+    record Line(String note, long number) {}
+
+    /** Starts with a million cents. */
+    public static final class SavedPurse extends Durable<PurseSteps> implements Purse, PurseSteps {
+        private final Table<String, Long> cents = table();
+        private final Table<Line, byte[]> lines = table();
+        private String lastNote = "";
+
+        public SavedPurse() {
+            cents.put("EUR", 1_000_000L);
+            lines.put(new Line("it's \"é\"", -7), new byte[] {1});
+        }
+
+        @Override
+        public Promise<Void> pay(long amount, Purse payee, String note) {
+            cents.update("EUR", 0L, held -> held - amount);
+            return after(Duration.ofMillis(20)).send(amount, payee, note);
+        }
+
+        @Override
+        public Promise<Void> send(long amount, Purse payee, String note) {
+            return payee.find(payee).deposit(amount, note);
+        }
+
+        @Override
+        public Promise<Void> deposit(long amount, String note) {
+            cents.update("EUR", 0L, held -> held + amount);
+            lastNote = note.length() > lastNote.length() ? note : lastNote;
+            return Promise.done();
+        }
+
+        @Override
+        public Purse find(Purse other) {
+            return other;
+        }
+    }
+
+    @TempDir
+    Path folder;
+
+    /** {@code -Dseeds=N} runs more. */
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 2));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theMoneyAddsUpAmongPaymentsAndMoves(long seed) throws Exception {
+        World world = World.plan().seed(seed).regions("east", "west").start();
+        Client client = world.client("east");
+        List<Purse> purses = open(world, client);
+        keepPaying(world, purses);
+        keepMoving(world, client);
+        List<Long> moving = new ArrayList<>();
+        for (int cut = 0; cut < 10; cut++) {
+            world.run(Duration.ofMillis(world.random().nextInt(200)));
+            Path file = folder.resolve(cut + ".db");
+            try {
+                export(backUp(world, "backup-" + cut), file);
+            } catch (BackupException refused) {
+                assertThat(refused).hasMessageContaining("between two kernels");
+                assertThat(file).doesNotExist();
+                continue;
+            }
+            moving.add(Long.parseLong(ask(file, MOVING)));
+            assertThat(Long.parseLong(ask(file, SAVED)) + moving.getLast()).isEqualTo(PURSES * 1_000_000L);
+            assertThat(ask(file, "SELECT count(*) FROM vats")).isEqualTo("" + PURSES);
+        }
+        assertThat(moving).hasSizeGreaterThan(4).anyMatch(cents -> cents > 0);
+    }
+
+    @Test
+    void keysAndFieldsArePlainAndNothingIsReplacedOrLeftHalfDone() throws Exception {
+        World world = World.plan().regions("east").start();
+        open(world, world.client("east"));
+        Path backup = backUp(world, "backup");
+        Path file = folder.resolve("odd ?name#.db");
+        export(backup, file);
+
+        assertThat(ask(
+                        file,
+                        "SELECT key ->> 0 FROM rows WHERE vat = 'purse 1' AND table_name = 'lines' AND key ->> 1 = -7"))
+                .isEqualTo("it's \"é\"");
+        assertThat(ask(file, "SELECT class || fields FROM objects WHERE vat = 'purse 1'"))
+                .isEqualTo(SavedPurse.class.getName() + "{\"lastNote\":\"\"}");
+        assertThatThrownBy(() -> export(backup, file)).hasMessageContaining("replaces nothing");
+        Files.writeString(backup.resolve("kernel-2"), "cut short");
+        assertThatThrownBy(() -> export(backup, folder.resolve("other.db"))).hasMessageContaining("incomplete");
+        assertThat(folder.toFile().list()).containsExactlyInAnyOrder("backup", "odd ?name#.db");
+    }
+
+    private static List<Purse> open(World world, Client client) {
+        return IntStream.range(0, PURSES)
+                .mapToObj(i -> client.await(client.create(
+                        "purse " + i,
+                        Purse.class,
+                        Blueprint.of(SavedPurse.class)
+                                .onKernel(i % world.kernelIds().size()))))
+                .toList();
+    }
+
+    /** A long note is stored apart from its row, and crosses a link in parts. */
+    private static void keepPaying(World world, List<Purse> purses) {
+        var random = world.random();
+        var _ = purses.get(random.nextInt(PURSES))
+                .pay(
+                        random.nextLong(1, 100),
+                        purses.get(random.nextInt(PURSES)),
+                        "n".repeat(random.nextInt(40) == 0 ? 300_000 : 3));
+        world.after(Duration.ofMillis(random.nextInt(20)), () -> keepPaying(world, purses));
+    }
+
+    private static void keepMoving(World world, Client client) {
+        Move move = Move.to(
+                "purse " + world.random().nextInt(PURSES),
+                world.random().nextInt(world.kernelIds().size()),
+                Move.Authority.FORCED);
+        var _ = client.future(client.frontDesk().move(move)).thenRun(() -> keepMoving(world, client));
+    }
+
+    private Path backUp(World world, String name) {
+        Path backup = folder.resolve(name);
+        Backup.take(
+                world.operator("east"), world::await, backup, world.random().nextLong(), world.now(), (_, _, _) -> {});
+        return backup;
+    }
+
+    private static void export(Path backup, Path file) throws Exception {
+        CommandLine.populateCommand(new ExportCommand(), backup.toString(), file.toString())
+                .call();
+    }
+
+    private static String ask(Path file, String query) throws SQLException {
+        try (Connection database = DriverManager.getConnection("jdbc:sqlite:" + file.toUri());
+                Statement statement = database.createStatement();
+                ResultSet result = statement.executeQuery(query)) {
+            assertThat(result.next()).as(query).isTrue();
+            return result.getString(1);
+        }
+    }
+}
