@@ -18,6 +18,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Goodput](goodput.md) | Why it fell to a tenth and then stayed at half, and how the excess is kept at its source |
 | [Flow control](flow-control.md) | Grants, one window and one fair queue, in place of 22 mechanisms |
 | [Recovery](recovery.md) | The collapse after a cut, reproduced and taken apart in the simulator |
+| [Backlogs and bystanders](backlogs-and-bystanders.md) | What real nodes showed of that flow control: a collapse, leaking grants, and light flows taken for heavy ones |
 | [Moving vats](moving-vats.md) | One rule that keeps order across a move, and why a move is not published |
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 | [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
