@@ -8,6 +8,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | Entry | Subject |
 |---|---|
 | [Kernel state as rows](kernel-state-as-rows.md) | Why the log holds changes to rows, and followers run no kernel |
+| [The protocol's finer rules](protocol.md) | Each frame, convoys, retirement and the stages of a move |
 | [Folding](folding.md) | Taking the bookkeeping frames out of a chain |
 | [Weights](weights.md) | Counting references so that a hand-over waits for no one |
 | [What a copy follows](splices.md) | Whose calls a copy follows, the one slower splice, and an ordering bug that the argument showed |

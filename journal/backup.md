@@ -33,7 +33,7 @@ that lost its disk would work out a different first map, and a region that nobod
 
 In 400 seeds with about 200 payments a second, each seed took one backup in calm and tried three among every kind of fault. 999 backups
 completed, and each was restored in a new world with all its money, empty tables and a clean recount. The other 601 failed with a cause and
-left no files. The figures for real processes are in [the manual](../docs/backup.md#what-it-costs).
+left no files.
 
 ## What went wrong
 
@@ -50,3 +50,24 @@ not the writing. Smaller parts have not been tried.
 the manual advises, would have dropped new calls without a sound. This was found by writing down what a restore does to each thing a
 client holds. A restored kernel now skips ahead. For the same kind of reason, a lasting session's lifetime starts again at the restore:
 otherwise an old backup's sessions would expire in its first second, with their unanswered calls.
+
+## On real processes
+
+No commit waits for a backup. At its cut a kernel seals one batch early and copies the index of its [overlay](../docs/storage.md#checkpoints).
+Rows are then read off its thread, 1 MiB at a time, and the command takes eight kernels at once. Until its copy is done, a leader
+keeps the overlay and the checkpoint's files as they were at the cut.
+
+Three nodes with 512 MiB heaps shared one disk with the command, on a 32-core machine that was fully busy with other work. A client
+made 1,000 calls a second, each through two kernels. Times are in ms, with two backups of each size.
+
+| Backup | Took | Calls just before or after: p50, p99 | Calls meanwhile: p50, p99, worst |
+|---|---|---|---|
+| 2,068 MiB in 132,000 rows | 9.6 and 16.5 s | 3–6, 11–25 | 7–15, 36–85, 189 |
+| 135 MiB in 3,000,000 rows | 2.5 and 3.6 s | 4–5, 15–16 | 5–8, 23–62, 88 |
+
+The nodes' peak memory rose by 4 MiB at most, and the command ran in a 128 MiB heap. Restoring the 2,068 MiB took 8 to 10 s a
+node, in the same heap, and the cluster served 1.7 s after it was started.
+
+## Ids after a restore
+
+Each kernel skips a 64th of its remaining numbers, about 10¹², so as not to repeat those used after the backup. It skips a million more for each second of the backup's age, up to a quarter of them, so that a later restore of one backup starts past an earlier one.

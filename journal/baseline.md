@@ -41,3 +41,20 @@ caller's side of a call costs about three times the callee's, so with half the c
 
 What is left is flat. With three replicas the largest single item is the hash table of changed rows, at 12%, which each replica
 fills and empties with two short-lived rows for each call.
+
+## Other systems
+
+**Most of the other systems' figures were measured on another occasion than Vatline's**, with programs that are not in this
+repository. Both times the machine was a shared virtual one with 32 cores, so only large differences mean anything. The versions
+were Cap'n Proto 0.9.2, SwingSet 0.33.0, Pekko 1.7.0 and Restate 1.7.12, and newer ones may do better.
+[Performance](../docs/performance.md) has Vatline's commands and exact figures, and runs of Pekko in the same series.
+
+| | Vatline | Others, on another occasion |
+|---|---|---|
+| Median time of ten dependent calls across regions, over their 440 ms floor | 1.03 to 1.12 times | Cap'n Proto 1.84 (saving nothing), Restate 2.03, SwingSet 2.55 |
+| One more call on the reference that the chain returned; a round trip is 80 ms | About 85 ms | Cap'n Proto 889 ms, SwingSet 1,045 ms |
+| Calls a second on four cores, one replica | 250,000 to 400,000 | Pekko 304,000 with no disk and 20,100 with persistence; Restate 1,150 to 3,710 |
+| Calls a second into one object | 320,000 to 410,000 | Restate about 150 |
+
+Restate's handlers were in TypeScript and in separate processes, so its rates include a trip that Vatline does not make. A
+program on Restate or Pekko can shorten a chain by having each object pass the rest of it on.

@@ -47,3 +47,77 @@ nearly as hot as it is. Accounts are drawn by Zipf's law from uniformly chosen d
 The first version that ran end to end, on a shared 32-core machine at a load average of about 15: `far` chains had a median of
 464.0 ms (1.054 times the floor) and a p99 of 468.6, and a later call took 85.8 ms. Four cores made 85,800 calls a second at 34 µs
 of CPU each, with two kernels a node.
+
+## The workloads in detail
+
+### `bench chain`
+
+Chains start 20 times a second on a fixed schedule, and are timed from when they should have started. A failed chain counts
+as infinite. `later_call_ms` is the median time of one more call, on the reference that a chain returned. The median and the worst
+of each five seconds are printed as progress, which shows what a fault cost. With fewer than nine nodes there is one replica, unless `--spread` puts one in each region. `--loss` injects loss between regions; for real dropped packets see
+[the local cluster](../docs/local-cluster.md).
+
+There are 50 vats for each node. With `--load peak` they also make 420 calls a second for each node among themselves, at random
+times, on top of the timed chains. Accounts are chosen by Zipf's law (0.99), and about two calls in three cross regions.
+
+| Share of calls | Operation | Check |
+|---|---|---|
+| 52.5% | Ten-hop chains, from an account along random links | Each hop ran once, in the right vat |
+| 30% | Reserve on an account, and hand it to a third vat, which settles there. One call in ten is that hand-over. | The reservation came first |
+| 9.9% | Renew 5,000 unresolved promises for each node, every two minutes. Each has a holder in another vat, with a continuation. | Each value |
+| 6.6% | Deposits | Each value |
+| 1% | Calls that are refused | The error, and that it left no trace |
+
+The run also gives what the nodes spent, from their own reports: cores, memory, pauses, and the commits, syncs, packets and bytes for each
+call. Those reports, and the count of calls, are read shortly before the first timed chain and after the last. `--vats-per-node` changes the 50.
+
+### `bench balance`
+
+It times `far` chains under the peak mix while the load is made uneven. `slow` lets one node run for a quarter of every 20 ms, `hot` puts each region's busiest third of
+vats in one kernel, and `grow` doubles the cluster. `--unbalanced` turns [balancing](../docs/load.md) off.
+
+| Key | Meaning |
+|---|---|
+| `p99_before_ms`, `p99_after_ms` | Of the first and the last 15 s |
+| `settled_s` | For `slow`, until chains stay within 506 ms, or the p99 before. Otherwise, until the busiest node stays within 25% of the mean in processor time, and in turns with the hottest vat aside. |
+| `worst_pause_ms` | The slowest chain after the first 15 s, less the last median. It includes every other cause of delay. |
+| `busiest_turns_gain` | The busiest node's turns before, over those after: the gain in capacity if nodes had machines of their own |
+
+### `bench calls`
+
+Thirty-two caller vats on one node keep 4,096 calls in flight to 1,000 counters on another, chosen by Zipf's law (0.99). A call
+carries 100 bytes, and its answer runs a saved continuation. Each node has one kernel a core. `--replicas 3` adds a third node.
+`cpu_us_per_call` counts all the node processes. Latency is a sample, from the turn that sends to the turn that gets the answer.
+That includes the commits of the call and of its effect, but not that of the continuation. `--from client` makes the calls from
+one Java client.
+
+### `bench promises`
+
+One vat holds `--count` promises from another, each with a continuation, on one node with one replica. `bytes_per_promise` is the
+growth in live heap after a full collection, plus the growth in resident memory off the heap. Most of it is caches of a fixed
+size, so it falls as the count rises. The node is then killed and restarted, and all the promises are resolved.
+
+### `bench overload`
+
+Vats on one node send `--held` bytes, in random messages of 16 KiB and 32 MiB for each connection, to an unresolved promise on a
+second node. The promise is then resolved to an object on a third, which checks order and content. Throughout, another client
+calls a vat on each node, 200 times a second in all. `--crash` kills the second node before the drain.
+
+Three subcommands measure the rest of overload. `hog KIND` times other vats beside one that takes too much, and `surge` offers twice the
+cluster's capacity: `--help` lists their kinds. `surge` warms up for as long as
+the surge lasts, and takes the capacity before and after it: a share means little unless the two agree. `soak` looks for leaks under [faults](../docs/faults.md).
+
+### `bench sizes`
+
+Each case starts three nodes of its own, runs twice to warm up (`--warm-ups`), and is timed once. `--only vats,table` chooses cases,
+and `--scale` multiplies their sizes. A figure that ends in `cpu_ms` is the processor time of all three nodes. The WebSocket's
+caller is Java, and sends the messages that the npm package does.
+
+### `bench recover`
+
+It times `far` chains under the peak mix, at 55% of the capacity that it first measures, or at `--scale`. `cut` cuts the hot account's region off for 30 s,
+`squeeze` gives its node a tenth of the time for 20 s, and `clients` restarts that node under 3,000 clients. Balancing is off.
+
+`recovery_s` runs from the fault's end until, for 5 s, 49 chains in 50 are within 1.2 times the p99 before. `rejoin_s` and `leading_s` run until the node's
+replicas are ready, and until it leads again. `elections` counts the kernels' new terms, hand-overs included. `backlog_goodput_share` is the node's turns a
+second while it recovers, over those before.

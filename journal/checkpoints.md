@@ -63,3 +63,31 @@ Failover took 0.91 to 0.95 s in those runs. With large state:
 
 RocksDB's memory is outside the heap, and compacting very large rows takes much of it: a replica that wrote only rows of
 64 MiB reached 1.4 GiB resident.
+
+## The bounds
+
+Changed rows stay in the overlay until it is full or 40 MiB of log has passed. Each checkpoint comes at a random 60 to 100% of those
+limits, so that replicas do not all write at once. The overlay is saved in the background, and the log before it is deleted.
+A row that is inserted and deleted between two checkpoints is never saved.
+
+Saved rows of up to 4 KiB stay in memory, packed, on every replica. RocksDB stores these **resident** rows only in large batches, which
+are read when a replica opens. When they outgrow their memory, the largest key spaces **spill**: their rows become RocksDB's own, as larger
+rows always do. Reading such a row, or a missing one in its space, waits for RocksDB on the kernel's thread.
+
+| For each replica | Bound | Past it |
+|---|---|---|
+| Overlay | A sixteenth of the heap shared among the node's replicas, from 1 to 64 MiB; twice that during a checkpoint | The kernel waits for the checkpoint; a follower stops acknowledging |
+| Resident rows | Half as much again; up to three times that during a checkpoint. With 2 GiB and three replicas, that is about 150,000 waiting promises. | A spill |
+| Log replayed at a restart | At most about 40 MiB or 81,920 entries; twice that if a checkpoint was under way | A checkpoint |
+| Sent to a follower and not acknowledged | 4 MiB | The leader waits |
+| Log kept for a follower that is down | 128 MiB or 262,144 entries on the leader, a quarter of that on followers | It gets a snapshot |
+| Log kept for a follower that is catching up | 8 GiB or 1,048,576 entries | It gets another snapshot |
+| RocksDB's cache, for the whole node | 64 MiB, indexes and filters included | Reads go to the file system |
+
+RocksDB's memory is outside the heap. Compacting rows of 64 MiB can take over a gigabyte of it.
+
+A snapshot is the leader's checkpoint, read and written 8 MiB at a time while commits go on. The follower needs room for
+it beside its old checkpoint, and switches to it in one step. Deleted rows leave the disk within about a minute once
+they are a quarter of the checkpoint, or half of the resident rows.
+
+A change to a program's table first reads the old row if its object has ever saved a reference in a row. A `put` also does if the object has ever removed a row.

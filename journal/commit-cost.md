@@ -48,3 +48,23 @@ CPU only at middling rates, and adds 10 ms to every ten-hop chain. It was remove
 
 Replay saves 6 to 14% of the CPU, and misses the failover target after 18 seconds of history. Such a follower also has
 no checkpoint, so it can never trim its log. It was removed.
+
+## The result
+
+Each replica has one write and sync under way at a time, off the kernel's thread, and it carries everything that came
+during the previous one. There is no timer, so a lone commit waits for nothing else. The kernel runs ahead by up to 256
+batches or 8 MiB.
+
+The follower that a majority does not need gets its entries every 50 ms, or at once if commits stall. A commit among
+three replicas therefore costs about two packets and two syncs. Below 100 commits a second both followers get each entry at once, and the
+quicker one completes the commit. Followers learn what has committed from the next packet.
+
+A kernel with one replica makes a small write on its own thread, if that has nothing else to do and recent syncs took under a millisecond.
+With more replicas it never does, because heartbeats must go on while a disk stalls.
+
+An array of 16 KiB or more in a message, a result or an object's fields is a **blob**: a row of its own, with a count of
+the rows that mention it. A kernel therefore logs it once, however often it moves between queues, places and c-lists. Each
+link that it crosses logs it once more, in the sender's outbox. Rows of programs' tables hold their values themselves.
+
+A busy log keeps up to two segments that it no longer needs, and writes its next ones over them, which halves the time
+of a large sync. A file is called `reused.draft` while it gets its new header.

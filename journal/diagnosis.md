@@ -45,3 +45,31 @@ operator's work in 58 steps, and requires that all holders agree and that both s
   128 it takes 12 s.
 - **No fixed order of spaces suits a search.** Queues were put last, since they can hold gigabytes. Then `why` took 34 s at
   3,000,000 promises, reading every place before a queue of one call. Taking the spaces in turn made it 1.9 s.
+
+## Cost
+
+A kernel reads at most 1,024 rows or 1 MiB at a time, or one larger row, and does its own work between pages. The reading
+bypasses its caches. These are wall times with the command's own start, on three nodes and a busy 32-core AMD EPYC, with all
+the promises in one vat. The last column is the median of calls to that same vat meanwhile, which was 2 to 4 ms during commands that read nothing.
+
+| Command | 5,000 promises | 500,000 | 3,000,000 | Calls meanwhile, at 3,000,000 |
+|---|---|---|---|---|
+| `why` | 1.3 s | 1.8 s | 1.9 s | 4.9 ms |
+| `promises` | 1.0 s | 7.0 s | 41 s | 8.8 ms |
+| `promises --largest` | 1.2 s | 3.3 s | 16 s | 8.8 ms |
+| `vats --exact` | 1.4 s | 6.5 s | 53 s | 10.0 ms |
+| `inspect` | 1.4 s | 1.1 s | 1.2 s | 2.4 ms |
+| `cycles`, which takes twice as long if it finds any | 1.1 s | 11 s | 69 s | 8.7 ms |
+
+The slowest call was usually under 135 ms. One took 1.1 s during `cycles` at 3,000,000, for a reason that is not known.
+
+```sh
+mvn -pl cli -am verify -Dtest=None -Dsurefire.failIfNoSpecifiedTests=false -Dit.test=DiagnosisIT -Dvatline.promises=500000 \
+  -Dit.compiler=-XX:+TieredCompilation
+```
+
+In a simulated cluster of 600 nodes in three regions, with one node paused, `why` took 12 s and the lists 4 to 5 s
+(`ManyKernelsTest` with `-Dvatline.nodes=600`). Finding a result that has no place, or breaking a result, means searching for
+its call, and can take a read of the queue that it is in.
+
+The commands only print. `dev.vatline.node.diagnosis` does the gathering, and returns plain records.

@@ -59,3 +59,15 @@ else in doubt.
 matches its output. "Under load" needs no timing: the client runs until it is stopped, and a field that only the new
 version counts shows that both versions took payments. `SamplesTest` first demanded verbatim excerpts, which failed on
 honest samples that left out a line. It now asks for the same statements in the same order in one compiled file.
+
+## How they are tested
+
+| Test | Faults |
+|---|---|
+| `SettlementTest`, `ReservationTest` | Either bank's node loses power at each of its writes in turn. Then every kind of fault, at random. |
+| `NettingTest` | The node loses power part way through 100,000 rows, and at each write of a smaller job. |
+| `ArchiveTest` | The client dies after each insert in turn, loses its database, or is taken over while alive. Nodes fail as above. |
+| `DeploymentTest` | None. The programs are deployed as a jar, so they pass the isolation checks. |
+| `ExamplesIT` | Real nodes, and real client processes with SQLite, are killed with `SIGKILL`. |
+
+To run more seeds than the usual ten: `mvn -pl examples -am test -Dtest='dev.vatline.examples.**.*Test' -Dseeds=1000`.

@@ -37,3 +37,27 @@ in 26 ms, which no real link can. Any figure from it would have flattered us, so
 
 The TUN relay needs no address translation. One address is routed to it, and it swaps each packet's source and destination, which
 leaves every checksum valid. It agrees with the model for a stock kernel. The model keeps the 200 ms timeout, so that it errs against us.
+
+## The model, and how close it is
+
+| Condition | What happens |
+|---|---|
+| Delay | Each write arrives that much later. Up to 6 MiB may be under way in each direction, like a TCP window. |
+| Jitter | Each write gets up to that much more. It never overtakes an earlier one. |
+| Loss | **No packet is dropped.** TCP turns loss into delay, and this models that. Each 1,448-byte segment is lost with that chance. It then arrives 1¼ round trips after the next segment that gets through would, or a round trip and 200 ms late if that is sooner. Everything behind it waits. Lost acknowledgments and shrinking windows are not modelled. |
+| Partition | Bytes are held, and delivered if it heals. A connection whose bytes have waited 90 s is closed, as a real one is. A one-way partition leaves the other direction flowing, where real TCP would soon stall without its acknowledgments. |
+
+A slow disk is injected by the JVM property `vatline.syncDelayMicros`, which `--sync-delay` sets. The real sync is made, and its thread
+then waits out the rest of the time. Syncs of different logs overlap, as on a network disk. RocksDB's own syncs, at checkpoints, are not slowed.
+
+Round trips of 100 bytes on quiet connections, with 40 ms each way:
+
+| | Median | p99 |
+|---|---|---|
+| Injected delay | 80.4 ms | 81.0 ms |
+| Injected 1% loss | 80.4 ms | 360 ms |
+| Real 1% loss, with Linux's usual 200 ms timeout | 82.3 ms | 388 ms |
+| Real 1% loss, with the 20 ms timeout that Vatline asks for on Linux 6.15 and later | 81.9 ms | 193 ms |
+
+So the model is close for older kernels, and pessimistic for new ones. These are 2,600 round trips each, on a shared 32-core virtual
+machine that was busy during the real ones.

@@ -56,3 +56,29 @@ build that did more came out ahead, so that was only noise. Three more rounds on
 The cost is too small to find as a difference between saturated runs, since the limit on spans holds it to about 1.5% of a core. Two other ways worked. A
 profile gives counting's share directly: 4 of 1,461 samples, and 9 and 5 with one call in a thousand and every call traced. And a light fixed load, all of it
 traced and then none, in one process, makes the spans a fifth of the work: 84, 75, 89, 133 and 60 µs a call against 70, 62, 51, 91 and 48.
+
+## Measured on real nodes
+
+Measured on four cores of a 32-core AMD EPYC whose other cores were busy.
+
+| | Processor time | Method |
+|---|---|---|
+| Counting, for the metrics | About 0.3% of a node's | Its share of 1,461 flight recorder samples in `bench calls --from client` |
+| A span, recorded and exported | 7 µs at the median, from 6 to 21 | One node takes 900 calls a second from JavaScript, traced and not by turns, five times each. A call is two spans. |
+| A scrape | 3 to 6 ms | Four a second, of a node that is otherwise idle |
+
+So at the limit of 2,000 spans a second, tracing takes about 1.5% of a core for each loop. Past it, calls only carry their context.
+That is less than the difference between runs of `./vatline bench calls --from client --kernels 2 --seconds 5 --warm-up 9`, which has no
+collector:
+
+| `--trace-one-in` | µs a call, in three alternating rounds |
+|---|---|
+| None | 15.7, 17.1, 12.8 |
+| 1000 | 15.0, 16.5, 12.5 |
+| 1 | 14.6, 17.2, 14.5 |
+
+With made-up reports of 600 nodes, a refresh of the console is about 370 KB. Chromium on two cores sorts its table in 13 to 22 ms, or in 180 to
+230 ms when all 600 rows are shown.
+
+Both exports were tried against the real programs: Prometheus 2.42, with the alerts, and the OpenTelemetry Collector's OTLP receiver
+0.144 (in `otel-tui`), with a bearer token.

@@ -71,3 +71,19 @@ That run ended with an error when the node that it asked for status did not answ
   slow failover, so idling still takes 6 of the 32 cores.
 - **Suspects that were innocent.** Looking at the conditions file is 1% of a node's CPU. Asking 600 nodes for their status takes 2.4 s. Parsing
   600 members adds 0.2 to 0.4 s of CPU to a start, and a restarted node still listened within a second.
+
+## In short
+
+600 nodes fit on 32 cores and 128 GiB, and start in about 70 s. Idle, they take 34 GiB and six cores. They show whether a cluster of that size
+works, and not how fast it is: each has a twentieth of a core, and 1% of the peak load fills the machine.
+
+With more than 32 nodes, and more than four for each core, every JVM is told that it has one processor. So it has the serial collector and one loop,
+and it uses only the first compiler. `--java-option` overrides that.
+
+The memory check allows 170 MiB a node, which covers light load. Under heavy load each heap can fill on top of that, so lower `--heap` if the
+machine could not hold them all. `cluster status` gives the total, with shared pages counted once.
+
+```sh
+./vatline cluster up --nodes 600 --delay 40
+./vatline bench chain --run first --vats-per-node 2    # the usual 50 take over seven minutes to create and link
+```

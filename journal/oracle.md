@@ -97,3 +97,59 @@ runs' tests together take 94 s on two cores.
 A second set of 100,800 seeds, from 200,001, then failed three times: twice for [an ordering bug](bugs-found-by-simulation.md), and once in
 [the time check](changed-tests.md). So the first 100,000 had passed with that bug in place. After the fixes, 141,400 seeds that include that
 set passed at `a4b59b2`, and 101,000 seeds below 105,001 at `1f43c82`.
+
+## What a seed decides
+
+| | |
+|---|---|
+| Cluster | Nodes, regions, one or three replicas, their placement, kernels a node, tiny or usual caches, log segments and checkpoints |
+| Faults | A subset of: jitter, loss, duplication and reordering; resets; partitions, one-way too; frozen routes; pauses; clock jumps; one clock that is wrong by up to years, through elections and restarts; crashes; power loss at a chosen write, with torn writes; blackouts; full and nearly full disks; failed syncs and unlinks; a bad last write; destroyed, old, corrupt and unreadable disks; destroyed regions. Some are aimed at the moment of a vote, an election, a change of members, a handover or a snapshot. Also ended vats, and clients that die and are taken over |
+| Operations | In one run in three, a subset of: adding a node; draining one; clean stops; rebuilding the replicas of a node that is away for a second; a move under partitions; restarts beside a dead node; revoking a client's token; a backup; a survey; a change of placement; moving every vat again and again, which `--moves` adds to every run. One run in thirteen instead loses a region or two, and abandons their kernels |
+| Turns | In about one run in four they take time, some of them up to 20 ms and a few up to 8 s. As many runs have a finite processor. Steps then end early, and brief work goes first |
+| Bugs | In about one run in four, one turn in twenty is parked. An operator retries those, and fails the timers that always throw |
+| Limits | One run in four has a soft limit of a few messages. Some of those also have a hard cap that low |
+| Programs | A subset of: errands that call a promise once and keep nothing, chains on unstored results, one-way calls, tail calls, new objects, new promises, resolvers that are passed, dropped or raced, references inside data, rows, waits, joins, timers and cancels, turns that throw, stack overflows and other errors inside operations and the kernel's reads, payments, and waiting for room or for a cut |
+
+Programs hold at most five references each, and all favour the same promise, so the same one is received many times,
+settled and unsettled, let go and received again. Clients run the same programs through the real client library.
+
+Beside the oracle, every new leader must have all earlier commits, and rows that match the last leader's digest. At the end the clients close while a leader of theirs is away, and must leave no session but a named one. Then the promise tables must be empty, and a recount of every reference from the stored rows must match the kernels' counts.
+
+After operations, the cluster must become healthy, and a revoked token must be gone from every node. If a backup succeeds among the
+faults, a second cluster is restored from it. The programs go on there too, and the turns before the cut and after it must make one
+history that passes every rule. Deployed programs cannot be random ones, so upgrades have seeds of their own, in `UpgradeStormTest`.
+
+In a run with a low hard cap, the oracle cannot tell a refused one-way call from a lost one. Other runs can.
+
+One long run had 100,000 seeds, 17.7 million deliveries, 1.53 million faults and no violation. `./vatline sim --runs 100000 --threads 18`
+took three and a half minutes, and 57 minutes of processor time, on a 32-core virtual machine.
+
+## The kernel's own rig
+
+The same programs also run on bare kernels, with rows in memory, in `kernel/src/test`. That is several times faster,
+and can do what a whole cluster cannot: pause every timer to recount references in mid-run, work in steps of one turn,
+run with no cache at all, and demand that no row is left at the end.
+
+```console
+$ mvn -q -Dquick test-compile -pl kernel -am
+$ java -cp base/target/classes:wire/target/classes:kernel/target/classes:kernel/target/test-classes:oracle/target/classes dev.vatline.kernel.rig.Survey 0 20000
+```
+
+`Survey FIRST COUNT` prints a shrunk example of each way in which the seeds fail. Add `fine` for the time check, `moves` to move vats, and
+`story` for the whole history.
+
+## Showing that the checks can fail
+
+The tests run 2,500 seeds on bare kernels and 300 on whole clusters. Other tests load a copy of the project in which one
+method is rewritten, and demand that those seeds notice.
+
+| Taken out | Must break |
+|---|---|
+| The fence | `ORDER` |
+| The splice | `ORDER` |
+| `via` | `RESOLUTION_FIRST` |
+| Lingering | `ORDER` |
+| Duplicate detection | `EXACTLY_ONCE` |
+| Commit before send | `EXACTLY_ONCE` |
+| The splice's count of calls, so that it always waits for the close | `PUNCTUALITY` |
+| The name of the caller that a copy follows | `PUNCTUALITY` |

@@ -87,3 +87,17 @@ Across regions the worst case was at first 3,030 ms. Both followers time out tog
 they split the vote, four times over in that seed. Now the lesser of two lets its poll lapse. The first form of that
 rule yielded even while the follower still had a leader, which put 300 ms on the p99 within a region (1,310 ms). We
 blamed the follower that is fed in batches, and added an immediate retry for it, which did not move that figure.
+
+## Packets
+
+The first byte has the format in its high four bits and the kind in its low four. The fields are those of the records in
+[Message.java](../log/src/main/java/dev/vatline/log/raft/Message.java), in order. A packet is at most about 512 KiB.
+
+| Kind | Message | Kind | Message |
+|---|---|---|---|
+| 0 | Append | 5 | TakeOver |
+| 1 | Appended | 6 | Ask |
+| 2 | Mismatch | 7 | Answer |
+| 3 | Canvass | 8 | SnapshotPart |
+| 4 | Ballot | 9 | SnapshotProgress |
+| | | 10 | Release |

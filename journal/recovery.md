@@ -47,3 +47,13 @@ under three turns each. A batch counted as busy from 16 turns, which such a mach
 
 A fixed 5 ms for a kernel that is behind cured it (27.7 s), but delayed credits enough to let a surge past its bound. A kernel that is behind now gathers until four fifths of the
 batch's time have gone to its work, by the time measured between its steps. That also replaced an estimate of what a packet costs.
+
+## The command
+
+`./vatline sim cut` runs 600 two-core machines on which packets, handshakes and turns take time. They send the peak's 7,200 calls a second
+to the hottest account, and a few to each other. That account's region is cut off for 30 s (`--seconds`). The command prints a line for each
+simulated second, and ends with JSON: the quiet p99s, `recovery_s` from the heal to usual times, `elections` and `wrong` answers. It takes
+about five minutes, and 6 GiB of heap.
+
+`--slowness 1.5` makes the machines slower, `--destroy` destroys the hot one at the heal, and `--nodes` gives a smaller cluster whose hot
+machines are slower. The rest of the peak is not run: it only takes 0.4 of a core from each machine.

@@ -109,3 +109,33 @@ Each safeguard was removed in turn.
 | Telling damage from a torn tail | 0 | 2 |
 
 The last row is as it should be: with peers, the gate makes a shortened log harmless.
+
+## All the rules
+
+An old disk looks like any other, so every restart is suspect. Before a replica takes part:
+
+1. It asks every other voter what it has on disk. Unless a leader answers, it also asks every member that the cluster
+   map names, and then does not wait for a former voter that the map shows as removed.
+2. It takes the highest term, with its vote spent.
+3. Until it has caught up with the best log that it heard of, it neither stands nor votes for a log behind that one.
+4. A follower that has answered it [releases](../docs/architecture.md#replicas-in-three-regions) no more packets on the strength of what it had synced before.
+
+A replica that finds no history anywhere also waits for the members that its group is moving away from. Otherwise a group that moved
+back to its founders would be founded again, empty. A group with one founder has nobody to ask, and that node's copy of the map may have
+been lost. So an empty lone founder also waits until the map's leader has confirmed the copy. The map's own lone founder waits for any
+other node.
+
+A replica that is its group's only voter waits for every node that the map gives the group to, even one that is leaving. If its map was old,
+and a newer one names others, it returns to the gate. When one of them shows that the group has moved since, it gives up its copy and is refilled.
+
+A voter that is silent for three seconds loses its vote until it has caught up again, so **the others can restart while it is dead**. Two voters
+always remain. A restart before then waits for that peer, and so does a new group until all its founders have started. The gate also stays shut if two
+of three replicas have empty or damaged disks and the third is not leading, because the third may lack commits.
+
+A founder that has not joined yet has an empty disk too. So a group's first election needs every founder, and while no disk has a
+term, the gate opens however many are empty. One case still needs an override, and loses
+nothing by it: a founder's new log is damaged before either of the other two has joined.
+
+A newcomer joins as a learner, and votes once it has caught up. A member that is silent is removed before its
+replacement is promoted, and one that answers is removed after. A leader that must leave hands over first. Any leader
+resumes a change that another began. Once a change is appended, nothing commits before it does.

@@ -99,3 +99,22 @@ Rings of vats that flood each other's promises, under every fault and with tiny 
 | One vat sends 62 MiB, just under the soft limit, over a link that a bystander shares | The bystander's call took 630 ms in place of 80: a link is first in, first out | Within 50 ms of it. A connection that crowds its link is slowed |
 | A vat creates vats in a region that is cut off | Never slowed: 31 MB waited under a link cap of 1 MiB, because its own kernel's host took each request | Slowed and cut like any other flood |
 | A hundred vats send 2 MiB each over one link | The bystander's call took 470 ms, because each is allowed its share | 150 ms, now that the share shrinks as the link fills. Getting within 50 ms needs a queue for each connection ahead of the link's numbering |
+
+## Vatline's own tests on the world
+
+They are in `simulator/src/test`, and all run in the normal build. To run one with more than its default:
+`mvn -pl simulator -am test -Dtest=FaultTest -Dseeds=1000`.
+
+| Tests | What they show | More |
+|---|---|---|
+| `scenario` package | Thirty numbered races, leaks, crashes and floods that have broken similar systems. Each runs in one kernel, spread over five, with a blackout after every action, with the caller as a client, and with all as clients | |
+| `FaultTest`, `LongStormTest` | Payments run exactly once under each fault, and under all at once | `-Dseeds=N` |
+| `RingTest`, `FloodTest` | Floods finish or are cut, in order, also under faults | `-Dseeds=N` |
+| `SlowTurnsTest`, `IntakeTest` | A call waits for one slow turn at most, and large requests wait in their sockets. Each also shows that it fails with its mechanism taken out | |
+| `FullHeapTest` | In a JVM with a small heap, a class-path turn that fills it is undone, and its vat goes on | |
+| `OverflowTest` | A stack overflow at any depth of any operation harms no neighbour and breaks no class | |
+| `FoundingTest` | With one replica, no founder starts a kernel again that has moved away | |
+| `UpgradeStormTest` | An upgrade, a rollback and a new node lose and reorder nothing under faults | `-Dseeds=N` |
+| `ReproducibilityTest` | A seed gives the same packets at the same times, also in another JVM | |
+| `ScaleTest` | What a node pays for the size of its cluster | `-Dnodes=1000`, with a heap of a few GiB |
+| `FuzzTest` | The decoders of frames, sessions, values, envelopes, log records and log files survive damaged input | `simulator/fuzz TARGET SECONDS` runs Jazzer |

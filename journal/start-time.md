@@ -31,3 +31,9 @@ What is left is mostly the JDK's table for P-256 (0.25 s in that log) and the TO
 
 Two more options were tried, and left out. `GCTimeRatio=99` gave a node at peak load 12 pauses in place of 18, but as much pause time (428 ms against
 461 ms) and 80 MB more. A periodic collection brought a node only from 190-220 MiB to 168-180 MiB after a burst of traffic.
+
+## On the local cluster
+
+The first command that starts nodes spends about ten seconds recording an ahead-of-time cache, which is kept with the jars. With it,
+three nodes that start together on four cores lead all their kernels 1.0 to 1.4 s after the first process began. `up` reports about 0.3 s more, since it
+includes its own work. An idle node has about 120 MiB resident at first and up to 141 after four minutes, of which about 60 are pages that the three share. After a burst of 1,700 calls a second, each of three had 190 to 220 MiB. This was measured on a shared 32-core virtual machine. The JVM's options are in `lib/node.options`.
