@@ -117,8 +117,11 @@ public interface Kernel {
     /** Breaks a promise for all its holders alike. Returns false if the row that was named does not decide it. */
     boolean breakPromise(Breakage order);
 
-    /** Never again hears a kernel or sends to it. What waits for that kernel goes on waiting until it is repaired. */
-    void abandon(int peer);
+    /** Never again hears a kernel or sends to it. What waits for that kernel goes on waiting until it is repaired.
+     *
+     * @param isRepaired whether the cluster's repairs are over. A kernel that was made after them is sent none.
+     */
+    void abandon(int peer, boolean isRepaired);
 
     /** Makes repairs that a {@link Surveyor} has found. Returns false if others have been made since its survey. */
     boolean repair(Repair.Batch batch);

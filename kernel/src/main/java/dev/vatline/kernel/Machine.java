@@ -302,8 +302,8 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public void abandon(int peer) {
-        protocol.repairing.abandon(peer);
+    public void abandon(int peer, boolean isRepaired) {
+        protocol.repairing.abandon(peer, isRepaired);
     }
 
     @Override

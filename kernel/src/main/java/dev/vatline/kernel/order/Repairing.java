@@ -26,11 +26,14 @@ public final class Repairing {
         lastBatch = store.table(Space.LAST_REPAIR, (id, out) -> out.number(id), Decoder::number);
     }
 
-    public void abandon(int peer) {
+    public void abandon(int peer, boolean isRepaired) {
         if (peer != self && protocol.links.abandon(peer)) {
             protocol.retirement.notePassed(peer);
             protocol.detours.abandon(peer);
             protocol.router.endStep();
+        }
+        if (isRepaired && !protocol.abandonments.isRepaired(peer)) {
+            protocol.links.giveUpOn(peer);
         }
     }
 

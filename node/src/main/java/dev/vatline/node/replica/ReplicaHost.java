@@ -374,7 +374,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
     private void tellOfAbandoned() {
         List<ClusterMap.Heir> heirs = node.map().heirs();
         if (driver != null && !heirs.isEmpty()) {
-            driver.tell(kernel -> heirs.forEach(heir -> kernel.abandon(heir.abandoned())));
+            driver.tell(kernel -> heirs.forEach(heir -> kernel.abandon(heir.abandoned(), heir.isRepaired())));
         }
     }
 

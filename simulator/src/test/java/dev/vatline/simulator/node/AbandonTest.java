@@ -30,6 +30,7 @@ import dev.vatline.simulator.node.Traffic.Tally;
 import dev.vatline.simulator.programs.ShopJars;
 import dev.vatline.simulator.programs.Till;
 import dev.vatline.values.directory.FrontDesk.Intent;
+import dev.vatline.values.directory.Move;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -190,6 +191,8 @@ class AbandonTest {
         Tally fresh = client.create(
                 "fresh", Tally.class, Blueprint.of(Traffic.Counter.class).inRegion("south"));
         assertThat(client.await(fresh.count(1))).isEqualTo(1);
+        client.await(client.frontDesk().move(Move.to("fresh", 0, Move.Authority.OPERATOR)));
+        assertThat(client.await(fresh.count(2))).isEqualTo(2);
     }
 
     @Test
