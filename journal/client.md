@@ -66,3 +66,23 @@ with no code of ours: `CompletableFuture.join` tells the pool, which starts a st
 `bench calls --from client` put the whole client process at 4.8 and 5.5 µs of CPU a call in two runs, against 22 to 23 µs in the
 nodes. The limit for one client is therefore its session's kernel, which is one thread. The largest single item in the
 client's profile is the look-up of a result by name (17%), and it was left alone.
+
+## Timings and releases
+
+| What happens | What the client does |
+|---|---|
+| A connection closes, or leadership moves | Finds the leader, and sends again what was not saved. Nothing is lost, repeated or reordered. |
+| No node serves it | Tries again within 0.4 s at first, and up to 3 s apart as the trouble lasts, at random times. |
+| A node goes silent | Pings after 0.3 s, and leaves after about 1 s. A client that waits for nothing takes longer if the node has 300 clients or more. A node that is only slow gets twice as long each time. |
+| No node can be reached | Keeps trying. Calls queue up to the limit of unsaved bytes, and then block. |
+| The session expires, is taken over or is cut; or the token is revoked | Ends. `ended()` completes with the reason. Unsettled results fail as `UNKNOWN`, and later calls as `NOT_RUN`. |
+| `close()` | Waits until every send is saved, then releases everything but a named session's keys and published objects. It waits out a change of leader, but not for results. Past its patience it leaves the session to expire, and throws a `Failure` of type `NotSaved` if a send may not be saved. |
+
+A session expires 10 minutes after its last connection, or 7 days if it is named. If the connection ended with its kernel's leader, that time counts from when a
+later leader began. Saved sends still run.
+
+A result that was never passed to anyone leaves the kernel as soon as it succeeds or its failure is seen, even if the program keeps it. The exception
+is one that resolved to an object through other promises: its session keeps it, so that its calls can say so.
+
+`Client.open(options, loop, dialer, random, waiter)` is the same client with no threads, clock or collector of its own.
+The [test kit](../docs/testing.md) uses it. There, callbacks and exported methods cannot `await`.

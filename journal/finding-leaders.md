@@ -58,3 +58,12 @@ and whether it was part of [the failure on 600 machines](funnels.md) is not know
 
 A replica that does not lead could forward a packet, not drop it and send a hint. That saves one round trip, once for each sender
 and failover, and the announcement has removed most of those.
+
+## As it ended
+
+The map says where a kernel's replicas are, and not which of them leads. A sender starts with the first replica, and learns better
+from any packet that the kernel sends, or from a replica that gets a packet and does not lead. If a packet gets no answer in
+0.8 s, the sender asks that node whether it still leads. After 1 s, or at once if the connection closes, it asks the other replicas
+too. It need not poll them: a new leader tells every node that it is connected to, and so do its followers in other regions.
+
+A route that may have lost packets carries only those questions. When its leader is heard, the link sends again, once.

@@ -77,3 +77,11 @@ Funnels won. The relays added a hop and a wait to every crossing, and did nothin
 region. They saved an ordinary node only about a tenth, since it has few packets to batch even on one connection. A relay's extra third of a core
 would be about 0.7 among 600, because its share of the region grows with the square root. The hope that fewer handshakes would speed up the recovery was
 wrong too. The relays had no way around a dead relay yet, which would have been more code. Neither was timed on real machines here.
+
+## The thresholds
+
+Past 2,000 packets a
+second from 48 nodes or more, it enlists quieter nodes of its region as **funnels**, one for each 1,400 packets a second and at most 24.
+Senders then address it through a funnel, which gathers their packets for 1.5 ms and passes them on in one write. Answers return the
+same way. A funnel stores and commits nothing, so losing one is like losing packets: after 0.8 s of silence a sender pings its funnel,
+and goes direct only if that does not answer. Offers lapse six seconds after the crowd has thinned.

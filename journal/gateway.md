@@ -69,3 +69,7 @@ encoder in place of Jackson's changed nothing that I could measure, so it was ta
 
 Until its first connection the port is one listening socket on a loop that the node has anyway: a running node had loaded no class
 of the gateway or of Netty's HTTP. The first call then took 0.35 s.
+
+## Sizes and tests
+
+A small result takes about 230 bytes of a session's budget, and a reference 640. Only results that hold no reference are forgotten.

@@ -110,3 +110,22 @@ with no kernel, in microseconds of processor time: the median of three alternati
 
 They come from `dev.vatline.runtime.MeterCost`, among the runtime's tests, with the argument `plain`, `class-path` or `deployed`. The machine was
 busy, so runs differ by up to half.
+
+## What a turn may cost, in short
+
+The meter adds about half a microsecond to a turn, and about 3 ns to a call of the program's own method.
+
+Checking and loading a small program takes about 95 ms in a cold process and 10 to 15 ms after that, and one of 1,000 small
+classes 0.2 to 0.4 s. A jar is loaded beside the kernels' turns, so after a restart or failover only its own vats wait for it. Two
+rare cases load it in a turn: a deployment that a failover interrupted, and a turn that needs another version than the current one.
+
+All were taken on a shared 32-core AMD EPYC virtual machine.
+
+The program's own code is metered as it runs. A watchdog thread looks at every running turn each 5 ms, and stops one that is
+stuck in a single JDK call, such as a regular expression that backtracks or a hash table whose keys collide. A call that would
+allocate too much at once, such as `"x".repeat(n)` or printing a list that holds one long string a million times, is foreseen and
+never made.
+
+An error in a turn changes nothing that other turns use. A call out of the program starts only with 96 KiB of stack to spare, so an
+overflow strikes before it and not inside it. If a read of the kernel's rows throws all the same, the kernel is opened again from its
+last commit, and the turn runs again.

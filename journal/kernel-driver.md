@@ -31,3 +31,8 @@ either, so it sends pongs unasked.
 The driver asked for another step whenever the kernel had more work, even while it was waiting to seal. When kernels began to stop
 at a full batch, that was a busy loop for up to a millisecond. The simulator found it as time standing still. A kernel with more work
 is now sealed at once.
+
+## The rule in the end
+
+A quiet kernel seals at once. After a large batch, `Gathering` has the next wait for that one to commit, for 5 ms at most. A busy kernel whose packets go far
+also keeps a `Cadence`: 2.5 ms between batches at 10,000 turns a second, and at most an eighth of their round trip.

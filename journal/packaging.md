@@ -19,3 +19,15 @@ under it, also from a restored backup. `MemoryDenyWriteExecute` is left out, bec
 
 Between the two builds of the rolling upgrade, the value codec and the overlay had been rewritten with their formats unchanged. They served
 together in both directions. No test holds later builds to that: the saved data folder covers files, but not packets.
+
+## What was tried before the first release
+
+All from the archive. The two builds were different commits with the same formats.
+
+| Where | Steps | Result |
+|---|---|---|
+| One node in a Debian 12 virtual machine, under systemd 252 | Installing, deploying, `kill -9`, upgrading, a reboot, a backup and a restore | Every deposit was kept. `systemd-analyze security` rates the unit's exposure 1.5 of 10. |
+| Nine processes on one machine, under `vatline chaos --connect --rate 30` | An upgrade of each node, and back. A backup with half of them upgraded, then restored. | 86,058 calls and no violation. A node took about two seconds, and the worst chain meanwhile was 127 ms over its floor. |
+| Nine network namespaces of one machine, under the same traffic | Founding, links taken down, and a destroyed node | No violation. |
+
+The `ssh` loop has not been run on separate machines, and no upgrade has changed a format.

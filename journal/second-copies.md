@@ -47,3 +47,9 @@ A first call between two regions takes 242 ms in the simulator when it must wait
 there. Connecting everything in advance took a node of nine from 7 connections to 32. At 600 nodes it would be 180,000 handshakes or
 more at every start, for links that the load opens within seconds anyway. So clusters of up to `warm_nodes` (32) connect in advance,
 larger ones on first use, and neither closes an idle connection.
+
+## The thresholds
+
+Each loop always sends copies to two nodes, at most 50 a second. When one of
+those copies arrives 80 ms after its twin, both ends copy on all their links for the next 30 seconds. Time in which the receiver was
+too busy to read does not count, and a crowded node never turns copies on. A log that crosses regions is then copied on one more connection, or on four if that happens often.

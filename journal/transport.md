@@ -44,3 +44,22 @@ socket options below.
 Linux waits a round trip and at least 200 ms before it sends a lone packet again. Since 6.15 a socket can lower that floor. With 20 ms,
 the p99 of an 80 ms round trip under real 1% loss fell from 388 ms to 193 ms. The longest wait between tries is capped at 1 s, so a
 link is back soon after a partition, and a connection with nothing acknowledged for 10 s is closed.
+
+## Lanes and limits
+
+Connections between nodes open on first use, and are silent when idle. Each loop has its own, but for the first kind.
+
+| Lane | Carries |
+|---|---|
+| `CONTROL` | Excuses for late heartbeats, and votes that would wait behind entries. Only between replicas of one group. |
+| `REPLICATION` | Raft, likewise. These are the only heartbeats. |
+| `LINKS` | Kernels' packets, questions about leaders, the map and operators' requests. |
+| `COPIES` | Copies of packets between regions. Logs have three more such lanes. |
+
+A connection with 32 MiB waiting drops further packets, since links and logs both send again. One that is silent for five seconds is
+replaced if TCP gets no acknowledgment either. Otherwise its node is only slow, and it gets a minute. (Only Linux tells the two apart.)
+
+Handshakes have a thread of their own. A port starts one at a time, and rests for as long as that took: replicas first, then
+other nodes, then clients.
+
+Two nodes that have both dialled use the connection of the lower number, so that TCP's acknowledgments ride on data. A loop writes to each socket at most twice a round: before its turns, and after.
