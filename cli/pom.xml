@@ -56,6 +56,12 @@
       <artifactId>sqlite-jdbc</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.13</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Only so that its jar is built before PaymentsIT deploys it. -->
     <dependency>
       <groupId>dev.vatline</groupId>

@@ -7,6 +7,9 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -15,8 +18,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The payment hub and its libraries on real nodes, as an operator would run it. */
 class PaymentsIT extends OnThreeNodes {
-    private static final Path JAR = Path.of("../examples/payments/target/payments.jar");
-    private static final String ANN = "DE89370400440532013000";
+    static final Path JAR = Path.of("../examples/payments/target/payments.jar");
+    static final String ANN = "DE89370400440532013000";
     private static final String BOB = "GB82WEST12345698765432";
 
     @Test
@@ -37,6 +40,14 @@ class PaymentsIT extends OnThreeNodes {
         assertThat(launcher.succeed("upgrade payments.jar").output()).contains("version 2 of 2");
 
         assertThat(submit(order("small", 5)).output()).contains("SETTLED");
+        launcher.succeed("backup monday");
+        launcher.succeed("export monday monday.db");
+        try (Connection export = DriverManager.getConnection("jdbc:sqlite:" + folder.resolve("monday.db"))) {
+            ResultSet pending = export.createStatement().executeQuery("""
+                    SELECT group_concat(vat || ' ' || key) FROM rows
+                    WHERE table_name = 'payments' AND value ->> 'status' = 'PENDING' AND value ->> '$.amount.value' > 10000""");
+            assertThat(pending.getString(1)).isEqualTo("hub large");
+        }
         launcher.succeed("call hub approve large");
         assertThat(launcher.succeed("call hub balance " + BOB)
                         .json()

@@ -37,7 +37,8 @@ public final class Scripts {
         run(cluster, file, Map.of("VATLINE_BROWSER", browser.orElseThrow().toString()));
     }
 
-    static void require(String test, boolean isThere, String tool) {
+    /** Skips a test whose tool is missing, unless nothing may be skipped. */
+    public static void require(String test, boolean isThere, String tool) {
         if (!isThere) {
             String message = "SKIPPED " + test + ", which needs " + tool;
             assertThat(System.getenv("VATLINE_SKIP_NOTHING")).as(message).isNull();

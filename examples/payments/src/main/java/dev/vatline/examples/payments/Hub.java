@@ -1,12 +1,11 @@
 package dev.vatline.examples.payments;
 
 import dev.vatline.api.Promise;
-import dev.vatline.api.Remote;
 import org.iban4j.Iban;
 import org.joda.money.Money;
 
 /** Keeps accounts, and pays between them. A large payment stays pending until it is approved. */
-public interface Hub extends Remote {
+public interface Hub extends Postings {
     /** Where a payment is. */
     enum Status {
         PENDING,

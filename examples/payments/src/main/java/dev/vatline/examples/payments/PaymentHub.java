@@ -3,10 +3,12 @@ package dev.vatline.examples.payments;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Durable;
+import dev.vatline.api.Feed;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Table;
 import java.security.MessageDigest;
+import java.util.List;
 import org.iban4j.Iban;
 import org.joda.money.CurrencyUnit;
 import org.joda.money.Money;
@@ -22,6 +24,7 @@ public final class PaymentHub extends Durable<Void> implements Hub {
     private final String secret;
     private final Table<Iban, Money> balances = table();
     private final Table<String, Payment> payments = table();
+    private final Table<Long, Feed.Slot<Posting>> postings = table();
 
     /** @param secret what payers sign their orders with */
     public PaymentHub(String secret) {
@@ -68,12 +71,18 @@ public final class PaymentHub extends Durable<Void> implements Hub {
         return Promise.of(settled);
     }
 
+    @Override
+    public Promise<List<Feed.Entry<Posting>>> postings(Feed.Position after) {
+        return Feed.read(postings, after);
+    }
+
     private Money post(Iban account, Money change) {
         Money balance = balances.getOrDefault(account, NOTHING).plus(change);
         if (balance.isNegative()) {
             throw new Refusal(account + " has too little money");
         }
         balances.put(account, balance);
+        Feed.append(postings, new Posting(account.toString(), change.getAmount()));
         return balance;
     }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Feed;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Client;
 import dev.vatline.runtime.logging.LogLine;
 import dev.vatline.simulator.World;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -78,6 +80,32 @@ class PaymentHubTest {
                 .extracting(LogLine::vat)
                 .containsOnly("hub");
         assertThat(world.logs()).anyMatch(line -> line.message().startsWith("too many lines"));
+    }
+
+    @Test
+    void theFeedRepeatsUntilAcknowledgedAndRefusesAPositionThatWouldSkipOrRepeat() {
+        var opening = client.await(hub.postings(Feed.Position.START));
+        assertThat(client.await(hub.postings(Feed.Position.START))).hasSize(1).isEqualTo(opening);
+        Feed.Position first = opening.getFirst().position();
+
+        var waiting = List.of(hub.postings(first), hub.postings(first));
+        var overdrawn = submit("<order reference='x' from='%s' to='%s'>EUR 1</order>".formatted(BOB, ANN));
+        assertThatThrownBy(() -> client.await(overdrawn)).hasMessageContaining("too little");
+        world.losePower();
+        world.heal();
+        assertThat(waiting).noneMatch(Promise::isSettled);
+        client.await(pay(0));
+        waiting.forEach(read -> assertThat(client.await(read))
+                .extracting(Feed.Entry::item)
+                .containsExactly(new Postings.Posting(ANN.toString(), new BigDecimal("-1.25"))));
+
+        for (Feed.Position wrong :
+                List.of(Feed.Position.START, new Feed.Position(2, first.id()), new Feed.Position(4, 0))) {
+            assertThatThrownBy(() -> client.await(hub.postings(wrong))).hasMessageStartingWith("UnknownPosition");
+        }
+        assertThat(client.await(hub.postings(first)))
+                .extracting(entry -> entry.position().number())
+                .containsExactly(2L, 3L);
     }
 
     private Promise<Hub.Payment> pay(int number) {
