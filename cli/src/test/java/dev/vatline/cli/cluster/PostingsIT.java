@@ -12,6 +12,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +78,15 @@ class PostingsIT extends OnThreeNodes {
                     .isEqualTo(IntStream.rangeClosed(1, deposits.size())
                             .mapToObj(number -> number + " " + number + ".00")
                             .toList());
+
+            // The writers now wait in the feed, whose row holds their promise.
+            launcher.succeed("backup monday");
+            launcher.succeed("export monday monday.db");
+            try (Connection export = DriverManager.getConnection("jdbc:sqlite:" + folder.resolve("monday.db"))) {
+                ResultSet balance = export.createStatement()
+                        .executeQuery("SELECT value -> 'value' FROM rows WHERE table_name = 'balances'");
+                assertThat(postgres.column("SELECT sum(euros) FROM postings")).containsExactly(balance.getString(1));
+            }
         }
     }
 
