@@ -54,6 +54,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Clocks](clocks.md) | Time from a majority of clocks, and why 100,000 seeds missed a wrong one |
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
 | [Backup](backup.md) | One consistent cut across all kernels |
+| [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
 | [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
 
