@@ -64,7 +64,19 @@ Each rule was removed in turn, for 1,000 seeds of bare kernels with about six mo
 
 The last two rest on argument alone.
 
-@@FIGURES@@
+With every rule in, 20,000 seeds of bare kernels had one failure, in which the test's own client passed its cap. On whole simulated clusters under all faults, with
+every vat moving again and again, 20,000 seeds had none (`./vatline sim --moves`, without the runs that abandon a region).
+
+## Cost
+
+**While nothing moves.** `bench calls` on six quiet cores, alternating the commits before and after the kernel's change: 421, 420, 330 and 434 thousand calls a second before,
+and 402, 411, 406 and 422 after. So it cost 2 to 5% in three pairs of four. The frames of moves were then taken off the usual frames' path, and that was not measured.
+
+**A large vat.** `bench move` has three nodes on one disk, and 500 writes a second to the vat and as many to its neighbours. At first a page of 256 KiB went every 2 ms, whatever
+the logs could take. A move of 1 GiB took 34 to 48 s, its worst call took 290 ms, and the neighbours' p99 rose from 5 to 187 ms. Pages are now heavy work at both ends, and
+the target confirms only as fast as it is admitted. On busy shared cores the neighbours' p99 still rose from 16 to 104 ms, and from 9 to 58 ms with the data in memory. A quarter of
+the pace was no better there (27 to 91 ms), and was dropped. So the aims of 100 ms for the vat and 5 ms for others are not met with a large vat, and the cause has not been found. Each
+byte is logged at the source and again at the target, on three replicas each.
 
 ## What is missing
 
@@ -73,4 +85,5 @@ The last two rest on argument alone.
   kernel cannot be emptied and retired.
 - The pause grows with the calls that wait, also behind a parked turn.
 - A second move waits until all that the vat sent from its last kernel has passed, so a cut-off kernel delays it.
-@@ABANDON@@
+- Moves and `abandon` meet imperfectly. Of 1,000 runs that lose a region while every vat is moving, six fail. In three an object's count stays too high. In two a surviving vat has
+  lost its name. In one a vat's call to its own object ran although an earlier one had been lost on a detour through the abandoned kernel.
