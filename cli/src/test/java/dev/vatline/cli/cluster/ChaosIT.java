@@ -32,13 +32,18 @@ class ChaosIT {
 
     @Test
     void packetsThatAreReallyLostCostNoAnswer() throws Exception {
+        assumeTrue(canMakeATunnelInANamespace(), "this machine gives no network namespace with a tunnel");
         Launcher vatline = Launcher.packaged(folder);
-        Launcher.Ran trial = vatline.run("real-loss true");
-        assumeTrue(trial.exitCode() == 0, trial.output());
         JsonNode report = vatline.succeed("real-loss " + vatline.script()
                         + " chaos --nodes 3 --spread --delay 5 --faults loss --seconds 5 --hold 2 --rate 15 --json")
                 .json();
         assertThat(report.get("violations").asInt()).isZero();
         assertThat(report.get("calls").asInt()).isGreaterThan(100);
+    }
+
+    /** Asks the machine and not the product, so that a broken {@code real-loss} fails the test. */
+    private static boolean canMakeATunnelInANamespace() throws Exception {
+        String probe = "unshare --net --map-root-user ip tuntap add mode tun name probe";
+        return new ProcessBuilder("sh", "-c", probe).start().waitFor() == 0;
     }
 }
