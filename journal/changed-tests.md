@@ -147,7 +147,27 @@ itself still took about 15 s on a busy machine, since each place probes the rest
 **A single replica that goes back in time.** The client used to send on, and ended with "request 4 came after 2", which names no
 cause. It now compares what the kernel has with what it was told had been saved, and says that history was lost.
 
-## Since that review
+## Changes since the first release
 
-`TailsTest` gives its tails an overlay of 6 MiB, not 16, because a tail's share rose from an eighth to a third. The bound of 2 MiB and every assertion are the same. Only
-the change's author has checked this.
+Someone who wrote none of them read every removed or changed line of the tests, the oracle and the random runs since e54712f.
+No seed count or fault rate was lowered, and the saved format-1 data is untouched.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `LargeNumbersTest` lets 122 frames pass between a bystander's turns, not 4 | 82 do. The scheduler now shares by a quantum of 0.5 ms, and the bound follows from it | **Looser limit.** A bystander does wait for twenty times as many frames. Not restored |
+| `ChaosIT` skipped on any failure of `real-loss` | A broken `real-loss` could never fail it | **Fixed.** It now asks the machine itself for a namespace and a tunnel |
+| `WhyTest`'s 6 s (above) | It takes 5.53 s of simulated time, and a walk 16 s | Looser, and still tells a search from a walk |
+| `TailsTest`'s overlay went from 16 to 6 MiB | A third of 6 is an eighth of 16, so the tail was the same | As strict. The tails have since gone, and `LayeredRowsTest` has both cases |
+| The client's `WindowTest` and the benchmark's `TimelineTest` went with their classes | `SurgeTest` has the same bounds, `SurgeFailoverTest` adds a failover, and `ChainLogTest` has the other case | As strict in behaviour. The new window's arithmetic has no test of its own |
+| `HeavyWorkTest` no longer demands that a vat looks heavy after light slices | Only a flow's last slice counts now. `FloodTest` keeps every bound on a bystander's delay, and adds two | **Narrower**, by design |
+| `CapsTest` reads a client's allowance, not late receipts; `LinksTest` expects a probe, not frames; `FloodTest` expects a save sooner | The mechanisms changed. The cut and its cap are the same | As strict, or stricter |
+| `PageOfNamesTest` allows 25 names a shard, not 11 | The price of lists that keep their order ([edges](edges.md)) | Looser limit on cost, for a fix |
+| `SimulatedNetworkTest`'s long partition lasts 100 s, not 30 | Simulated connections now last 90 s | Right. Shorter partitions no longer close them |
+| Staged scenarios and diagnoses run without diversions | They freeze one route on purpose | Right. Only random runs and the audit race with diversions on |
+| Runs that outlive a dead node do not stall a loop before or after their faults | The stalls are new too, and a stall beside a dead node is a second failure | Right, though it followed failing seeds |
+| Where kernels may be lost, the oracle excuses missing money, any certainty and renewed references | Other runs are judged as before. It excuses these for the whole run, also on routes that avoid the lost kernels | Weak there. The audit's `abandon` demands that such routes lose nothing |
+| `RealDiskTest` damages the middle of a table, not its first block | The test's process had that block cached | Right. Damage to a first block is no longer tried |
+| `FullHeapTest` fills the heap once, without lingering | It allocates until it is stopped | As strict |
+| `UpgradeStormTest` and `DeployTest` roll forward before they expect every step | A rollback now parks what it cannot run | Right |
+| `CutTest`, `LogFileTarget`, `FailuresTest`, `FunnelsTest`, `RareOrdersTest` | No failed backup, no lost commit and no dropped failure is allowed any more | Stricter |
+| The audit excuses one `VatEnded` for each broken JavaScript session, looks at its lookup of nobody, and lets a moved producer pass the hard cap | Failures that are never looked at are now listed. A connection is one vat's traffic from one kernel | The checker's own changes, read by nobody else |
