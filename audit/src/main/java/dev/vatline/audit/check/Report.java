@@ -40,6 +40,6 @@ public record Report(SequencedMap<String, Verdict> verdicts) {
     }
 
     private static String columns(Stream<String> cells) {
-        return cells.map("%9s"::formatted).collect(joining());
+        return cells.map("%10s"::formatted).collect(joining());
     }
 }

@@ -6,7 +6,9 @@ import dev.vatline.client.ClientOptions;
 import dev.vatline.platform.Address;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** A local cluster of the audit's own, run only through the launcher. */
@@ -21,7 +23,7 @@ public final class Cluster {
     private final List<Node> everyNode = new CopyOnWriteArrayList<>();
     private final List<Node> members = new CopyOnWriteArrayList<>();
     private final List<Newcomer> newcomers = new CopyOnWriteArrayList<>();
-    private volatile int kernels;
+    private volatile List<Integer> kernels = List.of();
     private boolean isStopped;
 
     public Cluster(Path checkout, Path folder) {
@@ -74,12 +76,24 @@ public final class Cluster {
     }
 
     public int kernels() {
-        return kernels;
+        return kernels.size();
+    }
+
+    public int anyKernel(Random random) {
+        List<Integer> numbers = kernels;
+        return numbers.get(random.nextInt(numbers.size()));
+    }
+
+    /** The status of each kernel that has not been abandoned. */
+    public Stream<JsonNode> liveKernels() {
+        return status().path("kernels")
+                .valueStream()
+                .filter(kernel -> !kernel.required("replicas").isEmpty());
     }
 
     /** Lets trials use the kernels that have been added. */
     public void countKernels() {
-        kernels = status().required("kernels").size();
+        kernels = liveKernels().map(kernel -> kernel.required("kernel").asInt()).toList();
     }
 
     public List<Node> members() {

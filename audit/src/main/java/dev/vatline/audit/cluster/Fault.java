@@ -1,6 +1,7 @@
 package dev.vatline.audit.cluster;
 
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Random;
 
 /** One way to break a cluster, and how to mend it. */
@@ -15,6 +16,18 @@ public record Fault(String name, Runnable inflict, Runnable mend) {
             default -> throw new IllegalArgumentException(command);
         };
         return new Fault(command, () -> cluster.control(command), () -> cluster.control(cure));
+    }
+
+    /** Both at once. */
+    public Fault and(Fault other) {
+        return new Fault(name + " and " + other.name, inTurn(inflict, other.inflict), inTurn(mend, other.mend));
+    }
+
+    private static Runnable inTurn(Runnable first, Runnable second) {
+        return () -> {
+            first.run();
+            second.run();
+        };
     }
 
     /** Kills a founder at once, where a command would first take a second to start. */
@@ -37,6 +50,31 @@ public record Fault(String name, Runnable inflict, Runnable mend) {
             Disk.delete(old);
         };
         return new Fault("old disk " + name, inflict, () -> cluster.control("restart " + name));
+    }
+
+    /** The node restarts with its clock off by an offset such as {@code +1h}. */
+    public static Fault wrongClock(Cluster cluster, String name, String offset) {
+        Runnable inflict = () -> {
+            // Run under faketime itself, the command would not return until the node had ended.
+            String library = Launcher.finish(
+                            new ProcessBuilder("faketime", "-m", "-f", offset, "printenv", "LD_PRELOAD"))
+                    .output()
+                    .strip();
+            ProcessBuilder restart = cluster.launcher.command("cluster", "restart", name);
+            restart.environment()
+                    .putAll(Map.of(
+                            "LD_PRELOAD",
+                            library,
+                            "FAKETIME",
+                            offset,
+                            "FAKETIME_DONT_FAKE_MONOTONIC",
+                            "1",
+                            "FAKETIME_FORCE_MONOTONIC_FIX",
+                            "0"));
+            cluster.control("kill " + name);
+            Launcher.succeed(restart);
+        };
+        return new Fault("clock of " + name + " " + offset, inflict, () -> cluster.control("restart " + name));
     }
 
     /** The node is killed, and one bit on its disk is flipped. */

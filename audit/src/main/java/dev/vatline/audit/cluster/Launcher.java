@@ -24,9 +24,13 @@ public final class Launcher {
 
     /** Returns what the command printed, and throws if it failed. */
     public String run(Object... arguments) {
-        Reply reply = ask(arguments);
+        return succeed(command(arguments));
+    }
+
+    static String succeed(ProcessBuilder command) {
+        Reply reply = finish(command);
         if (reply.exitCode != 0) {
-            throw new IllegalStateException(command(arguments).command() + " ended with " + reply);
+            throw new IllegalStateException(command.command() + " ended with " + reply);
         }
         return reply.output;
     }

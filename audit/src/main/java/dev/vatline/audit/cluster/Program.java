@@ -2,7 +2,9 @@ package dev.vatline.audit.cluster;
 
 import dev.vatline.audit.check.UpgradeEvidence.Phase;
 import dev.vatline.audit.versions.AddedCounter;
+import dev.vatline.audit.versions.FirstCounter;
 import dev.vatline.audit.versions.FirstMeter;
+import dev.vatline.audit.versions.MigratedCounter;
 import dev.vatline.audit.versions.SecondMeter;
 import dev.vatline.audit.versions.UnfitMeter;
 import java.io.IOException;
@@ -18,8 +20,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 public final class Program {
     public static final String NAME = "audit";
 
-    private static final List<Class<?>> NOT_IN_ALL =
-            List.of(FirstMeter.class, SecondMeter.class, AddedCounter.class, UnfitMeter.class);
+    private static final List<Class<?>> NOT_IN_ALL = List.of(
+            FirstMeter.class,
+            SecondMeter.class,
+            AddedCounter.class,
+            UnfitMeter.class,
+            FirstCounter.class,
+            MigratedCounter.class);
 
     private final Cluster cluster;
     private final Path jar;
@@ -28,7 +35,7 @@ public final class Program {
     public Program(Cluster cluster, Path jar) {
         this.cluster = cluster;
         this.jar = jar;
-        cluster.launcher.run("deploy", jarWith(FirstMeter.class), "--name", NAME);
+        cluster.launcher.run("deploy", jarWith(FirstMeter.class, FirstCounter.class), "--name", NAME);
     }
 
     /** Upgrades or rolls back, whichever changes the version, and waits until every vat has switched. */
@@ -53,8 +60,15 @@ public final class Program {
         }
     }
 
+    /** Returns with the first version running. */
+    public void rollBack() {
+        if (history.getLast() == Phase.SECOND) {
+            change();
+        }
+    }
+
     public Path secondJar() {
-        return jarWith(SecondMeter.class, AddedCounter.class);
+        return jarWith(SecondMeter.class, AddedCounter.class, MigratedCounter.class);
     }
 
     /** Offers a version that could not read what the others saved. */
@@ -79,7 +93,9 @@ public final class Program {
         try (FileSystem files = FileSystems.newFileSystem(Files.copy(jar, version))) {
             for (Class<?> other : NOT_IN_ALL) {
                 if (!List.of(own).contains(other)) {
-                    Files.delete(files.getPath(other.getName().replace('.', '/') + ".class"));
+                    for (Class<?> member : other.getNestMembers()) {
+                        Files.delete(files.getPath(member.getName().replace('.', '/') + ".class"));
+                    }
                 }
             }
             return version;

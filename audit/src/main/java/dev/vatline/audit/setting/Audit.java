@@ -18,10 +18,14 @@ public final class Audit {
             new OneRegion(),
             new Regions(),
             new Spread(),
+            new Moves(),
+            new LostRegion(),
+            new Placements(),
             new OneReplica(),
             new Membership(),
             new Backups(),
-            new Backlog());
+            new Backlog(),
+            new Clocks());
 
     private Audit() {}
 
@@ -40,7 +44,7 @@ public final class Audit {
         SequencedMap<String, Verdict> verdicts = new LinkedHashMap<>();
         List<CompletableFuture<?>> endings = new ArrayList<>();
         for (Setting setting : SETTINGS) {
-            if (wanted.isEmpty() || wanted.contains(setting.name())) {
+            if (wanted.isEmpty() ? setting.runsUnasked() : wanted.contains(setting.name())) {
                 Run run = new Run(setting, checkout, folder, Long.parseLong(arguments[1]));
                 verdicts.put(setting.name(), run.verdict);
                 endings.add(run.work());

@@ -8,6 +8,7 @@ import dev.vatline.audit.cluster.Waiting;
 import dev.vatline.audit.trial.BackupDrill;
 import dev.vatline.audit.trial.Stage;
 import dev.vatline.audit.trial.TokenDrill;
+import dev.vatline.audit.trial.Trial;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -31,6 +32,11 @@ final class Backups implements Setting {
     @Override
     public boolean forgetsKeys() {
         return false;
+    }
+
+    @Override
+    public List<Trial> trials() {
+        return Moves.withMoves(Setting.super.trials());
     }
 
     @Override

@@ -63,6 +63,23 @@ final class Crew {
         recordPlacement();
     }
 
+    /** Takes the number of regions that each kernel's replicas must end up in. */
+    void place(String placement, long regions, Fault fault) {
+        faults.say("placement " + placement);
+        cluster.launcher.run("placement", placement, "--wait", 0);
+        interrupt(fault);
+        String report = Waiting.poll(
+                2000, () -> cluster.launcher.run("placement"), text -> text.contains("is " + placement + ":"));
+        recordPlacement();
+        for (List<String> nodes : placement(memberNames()).replicas()) {
+            long spanned = nodes.stream()
+                    .map(name -> cluster.node(name).region())
+                    .distinct()
+                    .count();
+            stage.expect(Claim.PLACEMENT, "the regions of " + nodes + " once " + report, regions, spanned);
+        }
+    }
+
     void awaitRebuilding(String dead) {
         faults.say("waiting for the replicas of " + dead + " to be rebuilt");
         List<String> living =
@@ -86,6 +103,10 @@ final class Crew {
         faults.say("nodes " + List.of(words));
         cluster.launcher.run(command(words));
         onceSaved.run();
+        interrupt(fault);
+    }
+
+    private void interrupt(Fault fault) {
         Waiting.sleep(random.nextInt(700));
         faults.begin(fault);
         Waiting.sleep(1000 + random.nextInt(2000));
@@ -105,9 +126,7 @@ final class Crew {
     }
 
     private PlacementEvidence placement(List<String> living) {
-        List<List<String>> replicas = cluster.status()
-                .path("kernels")
-                .valueStream()
+        List<List<String>> replicas = cluster.liveKernels()
                 .map(kernel -> kernel.required("replicas")
                         .valueStream()
                         .map(JsonNode::asString)

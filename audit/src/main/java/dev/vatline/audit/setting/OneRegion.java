@@ -24,7 +24,7 @@ final class OneRegion implements Setting {
     }
 
     @Override
-    public void prepare(Stage stage) {
+    public void prepare(Stage stage, Random random) {
         // The way round by eu-2 is quicker than the direct one, so a later message can come first.
         stage.cluster.control("set --between eu-1 eu-3 --delay 100 --jitter 20 --loss 1");
     }

@@ -2,7 +2,9 @@ package dev.vatline.audit.setting;
 
 import dev.vatline.audit.cluster.Faults;
 import dev.vatline.audit.trial.Stage;
+import dev.vatline.audit.trial.Trial;
 import dev.vatline.audit.trial.UpgradeTrial;
+import java.util.List;
 import java.util.Random;
 
 /** Each kernel has one replica, so every fault but the loss of a disk must cost only time. */
@@ -15,6 +17,11 @@ final class OneReplica implements Setting {
     @Override
     public String shape() {
         return "--nodes 3 --regions 3 --replicas 1 --kernels-per-node 2 --delay 10 --jitter 5";
+    }
+
+    @Override
+    public List<Trial> trials() {
+        return Moves.withMoves(Setting.super.trials());
     }
 
     @Override

@@ -28,7 +28,7 @@ final class Regions implements Setting {
     }
 
     @Override
-    public void prepare(Stage stage) {
+    public void prepare(Stage stage, Random random) {
         RegionDrills.countTrips(stage);
         stage.cluster.control("set --delay 40 --jitter 5 --loss 1");
     }

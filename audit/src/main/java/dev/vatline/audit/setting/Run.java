@@ -87,7 +87,7 @@ final class Run {
     }
 
     private void play(Stage stage) {
-        setting.prepare(stage);
+        setting.prepare(stage, random);
         try (ExecutorService workers = Executors.newCachedThreadPool()) {
             for (Trial trial : setting.trials()) {
                 Random own = new Random(random.nextLong());

@@ -21,6 +21,10 @@ interface Setting {
     /** The options of {@code cluster up}. */
     String shape();
 
+    default boolean runsUnasked() {
+        return true;
+    }
+
     /** So low that small floods overload it. */
     default String limits() {
         return """
@@ -50,7 +54,7 @@ interface Setting {
     }
 
     /** What is done before the trials begin. */
-    default void prepare(Stage stage) {}
+    default void prepare(Stage stage, Random random) {}
 
     void play(Stage stage, Faults faults, Random random);
 

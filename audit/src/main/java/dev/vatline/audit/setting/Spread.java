@@ -4,6 +4,8 @@ import dev.vatline.audit.cluster.Faults;
 import dev.vatline.audit.trial.RegionDrills;
 import dev.vatline.audit.trial.Stage;
 import dev.vatline.audit.trial.TokenDrill;
+import dev.vatline.audit.trial.Trial;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -17,6 +19,11 @@ final class Spread implements Setting {
     @Override
     public String shape() {
         return "--nodes 3 --regions 3 --spread --kernels-per-node 2 --delay 40 --jitter 5";
+    }
+
+    @Override
+    public List<Trial> trials() {
+        return Moves.withMoves(Setting.super.trials());
     }
 
     @Override

@@ -47,7 +47,7 @@ public final class OrderTrial implements Holder {
         Target end = trial.play(start, plan);
         stage.awaitNotes(target, plans.notes());
         trial.watched.forEach(stage::await);
-        boolean isSame = trial.settled(end).equals(trial.settled(target));
+        boolean isSame = stage.settled(end).equals(stage.settled(target));
         stage.verdict.check(Claim.COMPLETION, isSame, () -> "the plan ended with another object: " + plan);
         return () -> new OrderEvidence(plan, stage.await(target.read()));
     }
@@ -68,7 +68,7 @@ public final class OrderTrial implements Holder {
         OrderTrial trial = new OrderTrial(stage);
         Deferred<Target> entrance = trial.defer();
         Target start = entrance.promise().as(Target.class);
-        Target target = trial.settled(trial.actor(5).newTarget(Optional.of(start)));
+        Target target = stage.settled(trial.actor(5).newTarget(Optional.of(start)));
         trial.actor(0).decide(target, List.of(new Move.Sleep(400)), entrance.resolver());
         trial.play(start, plan);
         stage.awaitNotes(target, 1);
@@ -97,7 +97,7 @@ public final class OrderTrial implements Holder {
 
     @Override
     public Target afterSettling(Target reference, boolean takeValue, List<Move> rest) {
-        Target value = settled(reference);
+        Target value = stage.settled(reference);
         return play(takeValue ? value : reference, rest);
     }
 
@@ -105,9 +105,5 @@ public final class OrderTrial implements Holder {
     public Target afterSleeping(Target reference, int millis, List<Move> rest) {
         Waiting.sleep(millis);
         return play(reference, rest);
-    }
-
-    private Target settled(Target reference) {
-        return stage.client.await(reference, Waiting.PATIENCE);
     }
 }

@@ -22,12 +22,17 @@ import dev.vatline.audit.vats.Target;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +55,9 @@ public final class Stage {
     final String token;
 
     final List<Actor> cast;
+    final Set<String> unmovable = ConcurrentHashMap.newKeySet();
+    final Map<String, Object> moveLocks = new ConcurrentHashMap<>();
+    volatile String newestVat = actorName(0);
     private final AtomicInteger names = new AtomicInteger();
 
     public Stage(Cluster cluster, Program program, Verdict verdict) {
@@ -61,9 +69,31 @@ public final class Stage {
         // In one region, kernel 2 is led by eu-2, which has quick paths to both of the others.
         client = Client.connect(cluster.clientOptions("eu").onKernel(2));
         cast = IntStream.range(0, cluster.kernels())
-                .mapToObj(kernel -> create(newName(), Actor.class, Blueprint.of(Player.class), kernel))
-                .toList();
-        cast.forEach(actor -> await(actor.meet(cast)));
+                .mapToObj(kernel -> createActor(kernel, kernel))
+                .collect(Collectors.toCollection(CopyOnWriteArrayList::new));
+        introduceActors();
+    }
+
+    /** Makes these actors anew, under their old names. */
+    void replaceActors(List<Integer> indexes, Random random) {
+        indexes.forEach(index -> cast.set(index, createActor(index, anyKernel(random))));
+        introduceActors();
+    }
+
+    static String actorName(int index) {
+        return "actor-" + index;
+    }
+
+    private Actor createActor(int index, int kernel) {
+        return create(actorName(index), Actor.class, Blueprint.of(Player.class), kernel);
+    }
+
+    private void introduceActors() {
+        cast.forEach(actor -> await(actor.meet(List.copyOf(cast))));
+    }
+
+    <T extends Remote> T settled(T reference) {
+        return client.await(reference, PATIENCE);
     }
 
     /** Records what the manual says that something gives, and what it gave. */
@@ -85,8 +115,10 @@ public final class Stage {
     }
 
     <T extends Remote> T create(String name, Class<T> type, Blueprint blueprint, int kernel) {
-        return client.await(
-                client.create(name, type, blueprint.fromProgram(Program.NAME).onKernel(kernel)), PATIENCE);
+        T vat = settled(
+                client.create(name, type, blueprint.fromProgram(Program.NAME).onKernel(kernel)));
+        newestVat = name;
+        return vat;
     }
 
     Target createTarget(String name, Random random) {
@@ -94,7 +126,7 @@ public final class Stage {
     }
 
     int anyKernel(Random random) {
-        return random.nextInt(cluster.kernels());
+        return cluster.anyKernel(random);
     }
 
     Node anyNode(Random random) {

@@ -9,6 +9,7 @@ import dev.vatline.audit.cluster.Waiting;
 import dev.vatline.audit.vats.Outcome;
 import dev.vatline.audit.versions.AddedCounter;
 import dev.vatline.audit.versions.Counter;
+import dev.vatline.audit.versions.FirstCounter;
 import dev.vatline.audit.versions.FirstMeter;
 import dev.vatline.audit.versions.Meter;
 import java.time.Duration;
@@ -40,21 +41,36 @@ public final class UpgradeTrial {
         return () -> new UpgradeEvidence(laps, stage.await(first.read()), stage.await(second.read()));
     }
 
-    /** An object of a class that the second version added is called after a rollback. Its calls wait, through a fault, for that version. */
+    /**
+     * Two objects are called after a rollback: one of a class that the second version added, and one that it migrated. Their calls wait,
+     * through a fault, for that version.
+     */
     public static void outliveRollback(Stage stage, Random random, Runnable fault) {
+        stage.program.rollBack();
+        Counter migrated = newCounter(stage, Blueprint.of(FirstCounter.class), random);
+        stage.await(migrated.next());
         stage.program.upgrade();
-        Counter counter =
-                stage.create(stage.newName(), Counter.class, Blueprint.of(AddedCounter.class), stage.anyKernel(random));
-        List<Integer> counts = new ArrayList<>(List.of(stage.await(counter.next())));
-        stage.program.change();
-        Promise<Integer> beforeFault = counter.next();
+        List<Counter> counters = List.of(newCounter(stage, Blueprint.of(AddedCounter.class), random), migrated);
+        List<Promise<Integer>> counts = new ArrayList<>();
+        Runnable count = () -> counters.forEach(counter -> counts.add(counter.next()));
+        count.run();
+        counts.forEach(stage::await);
+        stage.program.rollBack();
+        count.run();
         fault.run();
-        Promise<Integer> afterFault = counter.next();
-        stage.expect(Claim.UPGRADE_STATE, "whether a version ran after its rollback", false, beforeFault.isSettled());
+        count.run();
+        long answered = counts.stream().filter(Promise::isSettled).count();
+        stage.expect(Claim.UPGRADE_STATE, "the calls answered before the second version returned", 2L, answered);
         stage.program.upgrade();
-        counts.add(stage.await(beforeFault));
-        counts.add(stage.await(afterFault));
-        stage.expect(Claim.UPGRADE_STATE, "the counts of an added class", List.of(1, 2, 3), counts);
+        stage.expect(
+                Claim.UPGRADE_STATE,
+                "the counts of an added and a migrated object, in turn",
+                List.of(1, 2, 2, 3, 3, 4),
+                counts.stream().map(stage::await).toList());
+    }
+
+    private static Counter newCounter(Stage stage, Blueprint blueprint, Random random) {
+        return stage.create(stage.newName(), Counter.class, blueprint, stage.anyKernel(random));
     }
 
     private static Meter newMeter(Stage stage, Random random) {

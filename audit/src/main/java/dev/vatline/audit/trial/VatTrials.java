@@ -31,14 +31,15 @@ public final class VatTrials {
 
     /** Half of the floods are only slowed, and half pass the hard cap. */
     public static Supplier<Evidence> flood(Stage stage, Random random) {
-        Producer producer =
-                stage.create(stage.newName(), Producer.class, Blueprint.of(Flood.class), stage.anyKernel(random));
+        String name = stage.newName();
+        Producer producer = stage.create(name, Producer.class, Blueprint.of(Flood.class), stage.anyKernel(random));
         Target target = stage.anyActor(random).newTarget(Optional.empty());
         List<Outcome> outcomes =
                 stage.await(producer.flood(target, stage.anyActor(random), random.nextBoolean() ? 40 : 80));
         int cuts = outcomes.contains(Outcome.REFUSED_BY_CUT) ? 1 : 0;
         stage.expect(Claim.HARD_CAP, "the cuts that a producer heard of", cuts, stage.await(producer.cutsHeard()));
-        return () -> new FloodEvidence(Stage.HARD_CAP_BYTES, outcomes, stage.await(target.read()));
+        boolean hasMoved = stage.moveLocks.containsKey(name);
+        return () -> new FloodEvidence(Stage.HARD_CAP_BYTES, hasMoved, outcomes, stage.await(target.read()));
     }
 
     public static Supplier<Evidence> failures(Stage stage, Random random) {
@@ -92,6 +93,12 @@ public final class VatTrials {
             results.add(accounts.get(payment.from())
                     .pay(to < accounts.size() ? accounts.get(to) : nobody, payment.cents()));
         }
+        // If no payment went to nobody, this is the only look at that failure.
+        stage.expect(
+                Claim.CERTAINTY,
+                "a lookup of nobody",
+                "NoSuchVat",
+                Stage.outcome(stage.client, Promise.of(nobody)).type());
         List<MoneyEvidence.Payment> paid = IntStream.range(0, payments.size())
                 .filter(i -> Stage.outcome(stage.client, results.get(i)).equals(Outcome.SUCCEEDED))
                 .mapToObj(payments::get)

@@ -98,6 +98,10 @@ public final class WebTrials {
                 "calls on its object",
                 IntStream.range(0, calls).boxed().toList(),
                 script.calledBack);
+        if (script.isBroken && !isBatch) {
+            // The call that fills its inbox fails once its session has expired.
+            stage.abandoned.add("VatEnded");
+        }
         if (script.isBroken && script.saved > 0) {
             stage.verdict.saw(Claim.SAW_SOCKET_END);
         }

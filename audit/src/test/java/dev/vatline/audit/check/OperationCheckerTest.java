@@ -3,6 +3,7 @@ package dev.vatline.audit.check;
 import static dev.vatline.audit.check.Records.violated;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.audit.vats.Outcome;
 import dev.vatline.audit.vats.Receipt;
 import dev.vatline.audit.vats.Streak;
 import dev.vatline.audit.vats.Teller.Books;
@@ -54,6 +55,22 @@ final class OperationCheckerTest {
                 .isEmpty();
         assertThat(violated(new ChainEvidence("", 11, 100, List.of(1200L)))).containsExactly(Claim.TRIPS);
         assertThat(violated(new ChainEvidence("", 11, 100, List.of(20L)))).containsExactly(Claim.TRIPS);
+    }
+
+    @Test
+    void rejectsACallThatRanAfterALostOneAndAFalseOutcomeOfALoss() {
+        Outcome lost = new Outcome("UNKNOWN", "Abandoned");
+        Outcome stranded = new Outcome("NOT_RUN", "Stranded");
+        assertThat(loss(true, List.of(lost, stranded), 0, 1)).isEmpty();
+        assertThat(loss(true, List.of(lost, lost), 0, 2)).containsExactly(Claim.ABANDON_ORDER);
+        assertThat(loss(true, List.of(lost, stranded), 0, 1, 2)).containsExactly(Claim.ABANDON_OUTCOME);
+        assertThat(loss(true, List.of(Outcome.SUCCEEDED), 0)).containsExactly(Claim.ABANDON_OUTCOME);
+        assertThat(loss(false, List.of(lost), 0, 1)).containsExactly(Claim.ABANDON_OUTCOME);
+    }
+
+    /** A route of one vat, which sent note 0. */
+    private static Set<Claim> loss(boolean isAtRisk, List<Outcome> outcomes, int... received) {
+        return violated(new LossEvidence(List.of(6), isAtRisk, outcomes, Records.receipts(received)));
     }
 
     /** One teller, who paid itself five times. */

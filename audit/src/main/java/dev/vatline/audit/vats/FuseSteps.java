@@ -1,0 +1,7 @@
+package dev.vatline.audit.vats;
+
+import dev.vatline.api.Promise;
+
+interface FuseSteps {
+    Promise<Void> test(Promise<Boolean> repaired);
+}
