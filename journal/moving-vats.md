@@ -74,9 +74,13 @@ and 402, 411, 406 and 422 after. So it cost 2 to 5% in three pairs of four. The 
 
 **A large vat.** `bench move` has three nodes on one disk, and 500 writes a second to the vat and as many to its neighbours. At first a page of 256 KiB went every 2 ms, whatever
 the logs could take. A move of 1 GiB took 34 to 48 s, its worst call took 290 ms, and the neighbours' p99 rose from 5 to 187 ms. Pages are now heavy work at both ends, and
-the target confirms only as fast as it is admitted. On busy shared cores the neighbours' p99 still rose from 16 to 104 ms, and from 9 to 58 ms with the data in memory. A quarter of
-the pace was no better there (27 to 91 ms), and was dropped. So the aims of 100 ms for the vat and 5 ms for others are not met with a large vat, and the cause has not been found. Each
+the target confirms only as fast as it is admitted. In one run the move then took 38 s, its worst call 111 ms, and the neighbours' p99 rose from 9 to 88 ms. With
+the data in memory, on busy cores, it rose from 9 to 58 ms, and a quarter of the pace was no better (27 to 91 ms). So the aims of 100 ms for the vat and 5 ms for others are
+not met with a large vat, and the cause has not been found. Each
 byte is logged at the source and again at the target, on three replicas each.
+
+**A small vat.** With replicas in three regions, five moves of 1 MiB took 0.5 to 0.7 s each. The worst call took 111 ms more than the median, and the neighbours' p99 went from 149 to 154 ms.
+Within a region, moves took 0.1 to 0.7 s. Both of those runs were on a busy machine, whose worst calls with no move took 82 and 193 ms, so they do not show the pause.
 
 ## What is missing
 
