@@ -20,7 +20,7 @@ A kernel's work is its time in packets, turns and seals. That leaves out sockets
 uses 0.44. A follower is not measured, and counts as a third of its leader. That predicts 1.4 times the mean for a node that leads two of three kernels, and
 `bench balance slow` measured 1.43.
 
-Nodes smooth their own figures, and report about 25 bytes with the check-in that they already sent. The first plan kept the history at the map's leader. A new
+Nodes smooth their own figures, and report about 30 bytes with the check-in that they already sent. The first plan kept the history at the map's leader. A new
 leader would then have known nothing, and its first act would have been to even the counts again, back onto the slow node.
 
 ## The rule
@@ -56,7 +56,9 @@ picks the vats: busier ones first, and never its busiest. Large ones go last, be
 | Doubling left one kernel with 10 vats and one with 1. The plan had evened leading and following together, while followers were moving, and with slow turns a follower costs far less than a third. | The simulator | Vats even only what loops lead. |
 | Six replicas were copied to new nodes just before vats made that needless. | The same | Vats go first, and only a slow node's replicas go to a node that has not been measured. The same run now copies none. |
 
-A kernel's time falls by less than the share of its vats that leave, because it then batches less. So an order that helped does not lengthen the next rest.
+Vats were first evened by their kernels' whole time. `bench balance hot` then stopped at 1.44 and 1.48 times the mean in turns, and `grow` at 1.32, because the time
+for packets and seals hardly falls when vats leave. Counting only the time in vats, `hot` reached 1.23 in 31 s. Even that time falls by less than the share that leaves, so an
+order that helped does not lengthen the next rest.
 
 ## Left as it is
 

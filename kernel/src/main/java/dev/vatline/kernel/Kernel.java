@@ -74,7 +74,7 @@ public interface Kernel {
     void heed(Pressure pressure);
 
     /** For how much of the time since the last call it has worked, by the clock of its {@link Pressure}. */
-    double takeBusyShare();
+    BusyShare takeBusyShare();
 
     Census census();
 

@@ -201,9 +201,10 @@ final class Machine implements Kernel {
     }
 
     @Override
-    public double takeBusyShare() {
+    public BusyShare takeBusyShare() {
         long nowNanos = pressure.nanos();
-        double share = (double) workNanos / Math.max(1, nowNanos - workSinceNanos);
+        double nanos = (double) Math.max(1, nowNanos - workSinceNanos);
+        BusyShare share = new BusyShare(workNanos / nanos, hosting.meters.takeNanos() / nanos);
         workNanos = 0;
         workSinceNanos = nowNanos;
         return share;

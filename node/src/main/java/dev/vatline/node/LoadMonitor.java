@@ -1,5 +1,6 @@
 package dev.vatline.node;
 
+import dev.vatline.kernel.BusyShare;
 import dev.vatline.node.load.LoadHistory;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.Speed;
@@ -44,20 +45,19 @@ final class LoadMonitor {
         }
         control.execute(() -> {
             Speed speed = probe.take();
-            shards.<Map<Integer, Integer>>ask((shard, done) -> done.accept(work(shard)), parts -> {
-                Map<Integer, Integer> all = new HashMap<>();
+            shards.<Map<Integer, BusyShare>>ask((shard, done) -> done.accept(work(shard)), parts -> {
+                Map<Integer, BusyShare> all = new HashMap<>();
                 parts.forEach(all::putAll);
                 then.accept(history.add(speed, all));
             });
         });
     }
 
-    private static Map<Integer, Integer> work(Shard shard) {
-        Map<Integer, Integer> work = new HashMap<>();
+    private static Map<Integer, BusyShare> work(Shard shard) {
+        Map<Integer, BusyShare> work = new HashMap<>();
         shard.replicas
                 .drivers()
-                .forEach(driver ->
-                        work.put(driver.id(), (int) (1e6 * driver.kernel().takeBusyShare())));
+                .forEach(driver -> work.put(driver.id(), driver.kernel().takeBusyShare()));
         return work;
     }
 }

@@ -33,6 +33,7 @@ public final class VatMeters {
     private long presentSinceMillis;
     private long nowMillis;
     private long unchargedCalls;
+    private long totalNanos;
 
     VatMeters(Vats vats) {
         this.vats = vats;
@@ -58,6 +59,14 @@ public final class VatMeters {
             meter.nanos += nanos;
         }
         unchargedCalls = 0;
+        totalNanos += nanos;
+    }
+
+    /** What all vats have been charged since the last call. */
+    public long takeNanos() {
+        long nanos = totalNanos;
+        totalNanos = 0;
+        return nanos;
     }
 
     /** The vats and sessions that took the most time, and of equal ones those with the most calls. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -36,7 +37,7 @@ public final class LoadTable {
     /** One loop of one node. */
     record Slot(int node, int loop) {}
 
-    /** Its work, the part of it that it leads, and how far off they may be, are by loop and for a machine of the usual speed. */
+    /** Its work, its vats' part of that, and how far off they may be, are by loop and for a machine of the usual speed. */
     private record Row(
             String region,
             double slowness,
@@ -142,7 +143,7 @@ public final class LoadTable {
         return Objects.requireNonNull(means.get(row(slot.node).region));
     }
 
-    /** The work of the kernels that a loop leads. */
+    /** The work of the vats in the kernels that a loop leads. */
     double led(Slot slot) {
         return row(slot.node).led[slot.loop];
     }
@@ -205,14 +206,19 @@ public final class LoadTable {
         if (group == Charter.KEEPERS) {
             return MAP_WORK_PER_NODE * measurements.nodes.size();
         }
-        Measurements.Measured measured = measurements.kernels.get(group);
-        if (measured == null) {
-            return 0;
-        }
-        return measured.work().cores() / (isUsable(measured.node()) ? slowness(measured.node()) : 1);
+        return cores(group, work -> work.whole().median());
     }
 
-    /** The part of that which falls to a node. */
+    /** The part of that which its vats take. */
+    double vatWork(int kernel) {
+        return cores(kernel, work -> work.inVats().median());
+    }
+
+    double vatDoubt(int kernel) {
+        return cores(kernel, work -> work.inVats().doubt());
+    }
+
+    /** The part of a group's work that falls to a node. */
     double workOn(Seat seat, int node) {
         return share(seat, node) * work(seat.kernel());
     }
@@ -235,18 +241,24 @@ public final class LoadTable {
             if (isUsable(node)) {
                 int loop = slot(node, seat.kernel()).loop;
                 row(node).work[loop] += sign * workOn(seat, node);
-                row(node).led[loop] += seat.kernel() != Charter.KEEPERS
-                                && seat.replicas().getFirst() == node
-                        ? sign * work(seat.kernel())
-                        : 0;
+                row(node).led[loop] += seat.replicas().getFirst() == node ? sign * vatWork(seat.kernel()) : 0;
                 row(node).doubt[loop] += sign * share(seat, node) * doubt(seat.kernel());
             }
         }
     }
 
     private double doubt(int group) {
+        return cores(group, work -> work.whole().doubt());
+    }
+
+    private double cores(int group, ToIntFunction<LoadReport.Work> microsPerSecond) {
         Measurements.Measured measured = measurements.kernels.get(group);
-        return measured == null ? 0 : measured.work().doubt() / 1e6;
+        if (measured == null) {
+            return 0;
+        }
+        return microsPerSecond.applyAsInt(measured.work())
+                / 1e6
+                / (isUsable(measured.node()) ? slowness(measured.node()) : 1);
     }
 
     /** How much of a group's work falls to a node. */

@@ -20,7 +20,7 @@ import java.util.TreeMap;
  */
 public final class VatBalancer {
     /** A loop that leads less than this delays nobody, and its vats are better left together. */
-    private static final double LEAST_BUSY = 0.05;
+    private static final double LEAST_BUSY = 0.03;
 
     /** A loop may lead this much more than the mean, and is filled to half as much more. */
     private static final double TOLERANCE = 0.12;
@@ -42,7 +42,7 @@ public final class VatBalancer {
         kernels.stream()
                 .filter(seat -> !resting.contains(seat.kernel()) && table.isSettled(seat))
                 .sorted(Comparator.<Seat>comparingDouble(seat -> table.led(table.leaderOf(seat)))
-                        .thenComparingDouble(seat -> table.work(seat.kernel())))
+                        .thenComparingDouble(seat -> table.vatWork(seat.kernel())))
                 .forEach(seat -> byRegion.computeIfAbsent(seat.region(), _ -> new ArrayList<>())
                         .add(seat));
         List<ShedOrder> orders = new ArrayList<>();
@@ -52,16 +52,21 @@ public final class VatBalancer {
             List<Seat> takers = region.stream()
                     .filter(seat -> mayTake(table, table.leaderOf(seat)))
                     .toList();
+            // One kernel's last few periods can agree by chance.
+            double usualDoubt = region.stream()
+                    .mapToDouble(seat -> table.vatDoubt(seat.kernel()))
+                    .average()
+                    .orElse(0);
             for (Seat seat : region.reversed()) {
-                if (hasExcess(table, table.leaderOf(seat)) && givers.add(table.leaderOf(seat))) {
+                if (hasExcess(table, seat, usualDoubt) && givers.add(table.leaderOf(seat))) {
                     give(table, seat, takers, promised).ifPresent(orders::add);
                 }
             }
         }
         for (ShedOrder order : orders) {
             // Work falls by less than the share of vats that leave, so it can take a few orders that each do help.
-            Double earlier = workAtOrder.put(order.kernel(), table.work(order.kernel()));
-            if (earlier == null || table.work(order.kernel()) > (1 - TOLERANCE / 2) * earlier) {
+            Double earlier = workAtOrder.put(order.kernel(), table.vatWork(order.kernel()));
+            if (earlier == null || table.vatWork(order.kernel()) > (1 - TOLERANCE / 2) * earlier) {
                 rests.moved(order.kernel(), nowMillis);
             }
             measurements.disturb(order.kernel());
@@ -70,9 +75,11 @@ public final class VatBalancer {
         return orders;
     }
 
-    private static boolean hasExcess(LoadTable table, Slot slot) {
+    private static boolean hasExcess(LoadTable table, Seat seat, double usualDoubt) {
+        Slot slot = table.leaderOf(seat);
         return table.led(slot) >= LEAST_BUSY
-                && table.led(slot) - table.doubt(slot) > table.meanLed(slot) + tolerance(table, slot);
+                && table.led(slot) - Math.max(usualDoubt, table.vatDoubt(seat.kernel()))
+                        > table.meanLed(slot) + tolerance(table, slot);
     }
 
     /** A loop that follows a hot kernel is busy enough, however little it leads. */
@@ -88,7 +95,7 @@ public final class VatBalancer {
     private static Optional<ShedOrder> give(
             LoadTable table, Seat giver, List<Seat> idlestFirst, Map<Slot, Double> promised) {
         Slot source = table.leaderOf(giver);
-        double whole = table.work(giver.kernel());
+        double whole = table.vatWork(giver.kernel());
         double excess = Math.min(whole, table.led(source) - table.meanLed(source));
         List<ShedOrder.Portion> portions = new ArrayList<>();
         for (Seat taker : idlestFirst) {
@@ -96,7 +103,7 @@ public final class VatBalancer {
             double taken = table.led(target) + promised.getOrDefault(target, 0.0);
             double work = Math.min(excess, full(table, target) - taken);
             if (work >= LoadTable.LEAST_WORK / 4 && portions.size() < MOST_PORTIONS) {
-                double most = Balancer.MARGIN * table.led(source) - table.doubt(source) - taken;
+                double most = Balancer.MARGIN * table.led(source) - table.vatDoubt(giver.kernel()) - taken;
                 portions.add(
                         new ShedOrder.Portion(taker.kernel(), thousandths(work / whole), thousandths(most / whole)));
                 promised.merge(target, work, Double::sum);
@@ -116,7 +123,7 @@ public final class VatBalancer {
     }
 
     private static double tolerance(LoadTable table, Slot slot) {
-        return Math.max(LoadTable.LEAST_WORK, TOLERANCE * table.meanLed(slot));
+        return Math.max(LoadTable.LEAST_WORK / 2, TOLERANCE * table.meanLed(slot));
     }
 
     private static int thousandths(double share) {

@@ -1,11 +1,13 @@
 package dev.vatline.node.load;
 
+import dev.vatline.kernel.BusyShare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 
 /** Turns a node's measurements, one for each period between check-ins, into its {@link LoadReport}. */
 public final class LoadHistory {
@@ -15,10 +17,10 @@ public final class LoadHistory {
     private static final int SPEED_PERIODS = 10;
 
     /** An idle processor may lower its own clock, so a node that does less than this learns nothing bad about it. */
-    private static final int WORKING_MICROS_PER_SECOND = 5_000;
+    private static final double WORKING_SHARE = 0.005;
 
     private final int loops;
-    private final Map<Integer, Deque<Integer>> work = new TreeMap<>();
+    private final Map<Integer, Deque<BusyShare>> work = new TreeMap<>();
     private final Deque<Speed> speeds = new ArrayDeque<>(List.of(Speed.UNKNOWN));
     private Speed previous = Speed.UNKNOWN;
 
@@ -27,20 +29,23 @@ public final class LoadHistory {
     }
 
     /** Takes a period, with the work of each kernel that the node leads now. */
-    public LoadReport add(Speed speed, Map<Integer, Integer> microsPerSecond) {
-        work.keySet().retainAll(microsPerSecond.keySet());
-        microsPerSecond.forEach(
-                (kernel, micros) -> push(work.computeIfAbsent(kernel, _ -> new ArrayDeque<>()), micros, WORK_PERIODS));
+    public LoadReport add(Speed speed, Map<Integer, BusyShare> shares) {
+        work.keySet().retainAll(shares.keySet());
+        shares.forEach(
+                (kernel, share) -> push(work.computeIfAbsent(kernel, _ -> new ArrayDeque<>()), share, WORK_PERIODS));
 
         Speed lately = previous.best(speed);
-        boolean isWorking = microsPerSecond.values().stream().anyMatch(micros -> micros >= WORKING_MICROS_PER_SECOND);
+        boolean isWorking = shares.values().stream().anyMatch(share -> share.whole() >= WORKING_SHARE);
         long computeNanos = (isWorking ? lately : lately.best(speeds.getLast())).computeNanos();
         push(speeds, new Speed(lately.stalledPercent(), computeNanos), SPEED_PERIODS);
         previous = speed;
 
         List<LoadReport.Work> kernels = new ArrayList<>();
-        work.forEach((kernel, periods) ->
-                kernels.add(summary(kernel, periods.stream().sorted().toList())));
+        work.forEach((kernel, periods) -> kernels.add(new LoadReport.Work(
+                kernel,
+                summary(periods, BusyShare::whole),
+                summary(periods, BusyShare::inVats),
+                periods.size() == WORK_PERIODS)));
         return new LoadReport(
                 loops,
                 speeds.getLast(),
@@ -56,11 +61,11 @@ public final class LoadHistory {
         }
     }
 
-    private static LoadReport.Work summary(int kernel, List<Integer> sorted) {
-        return new LoadReport.Work(
-                kernel,
-                sorted.get(sorted.size() / 2),
-                (sorted.getLast() - sorted.getFirst()) / 2,
-                sorted.size() == WORK_PERIODS);
+    private static LoadReport.Figure summary(Deque<BusyShare> periods, ToDoubleFunction<BusyShare> part) {
+        int[] micros = periods.stream()
+                .mapToInt(share -> (int) (1e6 * part.applyAsDouble(share)))
+                .sorted()
+                .toArray();
+        return new LoadReport.Figure(micros[micros.length / 2], (micros[micros.length - 1] - micros[0]) / 2);
     }
 }

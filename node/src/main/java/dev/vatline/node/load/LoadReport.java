@@ -5,7 +5,7 @@ import dev.vatline.base.Encoder;
 import java.util.List;
 
 /**
- * What a node says of its load with each check-in: about fifteen bytes, and nine more for each kernel that it leads. The node
+ * What a node says of its load with each check-in: about fifteen bytes, and fifteen more for each kernel that it leads. The node
  * does the smoothing, so a new leader of the map knows as much as the last one after one check-in.
  *
  * @param speed the better of the last two periods
@@ -17,29 +17,33 @@ public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<W
 
     private static final int MOST_LOOPS = 1 << 10;
 
+    /** The median of the last few periods, and half of their range, in microseconds a second. */
+    public record Figure(int median, int doubt) {
+        private void write(Encoder out) {
+            out.number(median).number(doubt);
+        }
+
+        private static Figure read(Decoder in) {
+            return new Figure(in.count(), in.count());
+        }
+    }
+
     /**
      * One kernel's time on its leader's loop.
      *
-     * @param microsPerSecond the median of the last few periods
-     * @param doubt half of their range
-     * @param isSteady whether this leader has measured enough periods for that to ignore a burst
+     * @param isSteady whether this leader has measured enough periods for the figures to ignore a burst
      */
-    public record Work(int kernel, int microsPerSecond, int doubt, boolean isSteady) {
-        /** As a share of one core. */
-        public double cores() {
-            return microsPerSecond / 1e6;
-        }
-    }
+    public record Work(int kernel, Figure whole, Figure inVats, boolean isSteady) {}
 
     public void write(Encoder out) {
         out.number(loops - 1L);
         List.of(speed, best, worst).forEach(each -> each.write(out));
-        out.list(
-                kernels,
-                (work, to) -> to.number(work.kernel)
-                        .number(work.microsPerSecond)
-                        .number(work.doubt)
-                        .flag(work.isSteady));
+        out.list(kernels, (work, to) -> {
+            to.number(work.kernel);
+            work.whole.write(to);
+            work.inVats.write(to);
+            to.flag(work.isSteady);
+        });
     }
 
     public static LoadReport read(Decoder in) {
@@ -48,6 +52,6 @@ public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<W
                 Speed.read(in),
                 Speed.read(in),
                 Speed.read(in),
-                in.list(from -> new Work(from.count(), from.count(), from.count(), from.flag())));
+                in.list(from -> new Work(from.count(), Figure.read(from), Figure.read(from), from.flag())));
     }
 }

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.kernel.BusyShare;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.balance.Decision;
@@ -156,13 +157,14 @@ final class ModelCluster {
 
     private void checkIn() {
         double[] works = works();
-        Map<Integer, Map<Integer, Integer>> led = new HashMap<>();
+        Map<Integer, Map<Integer, BusyShare>> led = new HashMap<>();
         for (Seat seat : kernels()) {
             int leader = seat.replicas().getFirst();
             double measured = works[seat.kernel()]
                     * computeFactors.getOrDefault(leader, 1)
                     * (1 + noise * random.nextDouble(-1, 1));
-            led.computeIfAbsent(leader, _ -> new HashMap<>()).put(seat.kernel(), (int) (1e6 * Math.min(1, measured)));
+            led.computeIfAbsent(leader, _ -> new HashMap<>())
+                    .put(seat.kernel(), new BusyShare(Math.min(1, measured), Math.min(1, measured)));
         }
         for (Member node : charter.map().nodes()) {
             if (node.standing() != Standing.REMOVED && !down.contains(node.name())) {
@@ -175,7 +177,7 @@ final class ModelCluster {
         roll.advance(charter.map(), 1000 * seconds);
     }
 
-    private void report(int node, Map<Integer, Integer> led) {
+    private void report(int node, Map<Integer, BusyShare> led) {
         var speed = new Speed(stalledPercent.getOrDefault(node, 0), 20_000L * computeFactors.getOrDefault(node, 1));
         LoadHistory history = histories.computeIfAbsent(
                 node, _ -> new LoadHistory(charter.layout().kernelsPerNode()));

@@ -25,7 +25,7 @@ class VatsByLoadTest {
         even.noise = 0.2;
         even.run(600);
         ModelCluster light = filled(10, 0.001);
-        add(light, 0, 30, 0.03);
+        add(light, 0, 30, 0.02);
         light.run(600);
 
         assertThat(even.vatsMoved + light.vatsMoved).isZero();

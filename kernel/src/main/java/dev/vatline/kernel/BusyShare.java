@@ -1,0 +1,8 @@
+package dev.vatline.kernel;
+
+/**
+ * For how much of some period a kernel worked.
+ *
+ * @param inVats the part of {@code whole} that its vats took. The rest went on packets and seals, and falls little when vats leave.
+ */
+public record BusyShare(double whole, double inVats) {}
