@@ -62,6 +62,9 @@ order that helped does not lengthen the next rest.
 
 ## Left as it is
 
+Doubling has not shown its target of 1.7. On one overloaded machine, the busiest node's turns fell 1.63 times by the kernels' whole time, and 1.39 times by the vats' time
+in a much noisier run. A new node's code is not compiled yet, so its vats probably look busier than they are.
+
 Sessions do not move. In the simulator, with every call from a client, doubling the nodes halved each kernel's vats and gained only 1.5 times on the busiest node.
 
 No kernel can be retired, so a cluster that shrinks keeps its kernels on fewer nodes. Moving the vats out is not enough: a kernel also has sessions, the places of
