@@ -92,6 +92,11 @@ public final class Homes {
         return kernelOf(vat) == self;
     }
 
+    /** Whether a vat that is here has come from another kernel, even if it was made in this one. */
+    public boolean hasMoved(long vat) {
+        return vats.peek(vat, 0) != null;
+    }
+
     /** The time of a vat's turn, which is never before one that it had in another kernel. */
     public long timeOf(long vat, long nowMillis) {
         Whereabouts row = vats.peek(vat, 0);

@@ -70,7 +70,8 @@ public interface Delivery {
         long id();
 
         /** A program's vat, with its first object and the state of that. */
-        record Named(long id, String name, String program, long root, Value state) implements Resident {}
+        record Named(long id, String name, String program, long root, Value state, boolean hasMoved)
+                implements Resident {}
 
         /** A lasting session. */
         record Session(long id, String holder, String name) implements Resident {}

@@ -67,7 +67,7 @@ public final class Hosting {
                 new Reports(store, settings.caps(), protocol.connections, sessions, events));
 
         facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking, meters);
-        turns.residents = new Residents(vats, heap, sessions);
+        turns.residents = new Residents(vats, heap, sessions, protocol.homes);
         breaking = new Breaking(vats, pacing, parking, openCalls, protocol);
         lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
         scheduler = new Scheduler(vats, heap, continuations, pacing, turns, parking, sessions, moves, protocol);

@@ -2,6 +2,7 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.order.Homes;
 import dev.vatline.kernel.turn.Delivery;
 import java.util.List;
 import java.util.Objects;
@@ -11,11 +12,13 @@ final class Residents {
     private final Vats vats;
     private final Heap heap;
     private final Sessions sessions;
+    private final Homes homes;
 
-    Residents(Vats vats, Heap heap, Sessions sessions) {
+    Residents(Vats vats, Heap heap, Sessions sessions, Homes homes) {
         this.vats = vats;
         this.heap = heap;
         this.sessions = sessions;
+        this.homes = homes;
     }
 
     List<Delivery.Resident> after(long id, int limit) {
@@ -34,7 +37,12 @@ final class Residents {
                 : heap.objects(vat.id, Names.of(Names.maker(vat.id), 0, Names.Kind.RECORD), 1);
         return first.length > 0 && first[0] < vat.id
                 ? new Delivery.Resident.Named(
-                        vat.id, vat.name, vat.program, first[0], Objects.requireNonNull(heap.state(vat.id, first[0])))
+                        vat.id,
+                        vat.name,
+                        vat.program,
+                        first[0],
+                        Objects.requireNonNull(heap.state(vat.id, first[0])),
+                        homes.hasMoved(vat.id))
                 : new Delivery.Resident.Nameless(vat.id);
     }
 }

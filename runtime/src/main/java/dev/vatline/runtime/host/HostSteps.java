@@ -26,6 +26,8 @@ interface HostSteps {
 
     Promise<List<String>> joinNotes(List<Promise<List<String>>> parts);
 
+    Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted);
+
     Remote findNow(String name, Reach reach);
 
     Remote registerNow(Order order, boolean mayExist, Reach reach, Optional<Promise<Integer>> beside);

@@ -166,6 +166,11 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
+    public Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted) {
+        return relisting().unlistEverywhere(relisted);
+    }
+
+    @Override
     public Promise<List<String>> joinNotes(List<Promise<List<String>>> parts) {
         return Relisting.joined(parts);
     }

@@ -30,12 +30,23 @@ record Relisting(
     Promise<List<String>> everywhere(List<Integer> heirs) {
         List<Promise<List<String>>> parts = new ArrayList<>();
         hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.relistOwn(heirs)));
+        Promise<List<String>> relisted = join(parts);
+        return waits.after(relisted).unlistEverywhere(relisted);
+    }
+
+    /** This comes last. A listing that names a lost kernel may be all that keeps alive the root of a vat that has left it. */
+    Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted) {
+        if (!relisted.succeeded()) {
+            return relisted;
+        }
+        List<Promise<List<String>>> parts = new ArrayList<>(List.of(relisted));
+        hosts.liveKernels().mapToObj(hosts::at).forEach(host -> parts.add(host.unlistLost("")));
         return join(parts);
     }
 
     Promise<List<String>> own(List<Integer> heirs) {
         Host self = hosts.at(hosts.ownKernel());
-        List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0), self.unlistLost("")));
+        List<Promise<List<String>>> parts = new ArrayList<>(List.of(self.relistVats(heirs, 0)));
         for (Table.Row<String, Installation> program :
                 installed.read(installed.all(), MOST_PROGRAMS).rows()) {
             int heir = heirs.get(hosts.shardNumber(program.key()));
@@ -119,7 +130,7 @@ record Relisting(
 
     /** If it has moved here, its last kernel may have been lost before its shard heard of that. */
     private boolean mayBeUnlisted(Resident.Named vat, List<Integer> heirs) {
-        return heirs.get(hosts.shardNumber(vat.name())) >= 0 || Names.maker(vat.id()) != hosts.ownKernel();
+        return heirs.get(hosts.shardNumber(vat.name())) >= 0 || vat.hasMoved();
     }
 
     private Host heirOf(String name, List<Integer> heirs) {
