@@ -137,6 +137,7 @@ public final class CLists {
         Entry entry = entries.edit(holder, copy.name());
         if (entry == null) {
             entry = add(holder, new Handle(copy.name(), copy.home(), Fence.NONE, 0));
+            handles.restoreStranded(holder, entry);
         } else if (entry.mentions == 0) {
             doubt(holder, copy.name());
         }

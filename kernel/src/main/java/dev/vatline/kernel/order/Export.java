@@ -20,6 +20,9 @@ public final class Export {
 
     RowHistory rows = RowHistory.NONE;
 
+    /** Whether its own vat's reference to it is stranded, while that vat has no entry for it. */
+    boolean isStrandedForOwner;
+
     Export(long vat, long promise) {
         this.vat = vat;
         this.promise = promise;
@@ -36,6 +39,9 @@ public final class Export {
 
     void write(Encoder out) {
         out.name(vat).name(promise).number(count).number(collectedBy).choice(rows);
+        if (isStrandedForOwner) {
+            out.flag(true);
+        }
     }
 
     static Export read(Decoder in) {
@@ -43,6 +49,7 @@ public final class Export {
         export.count = in.number();
         export.collectedBy = in.number();
         export.rows = in.choice(HISTORIES);
+        export.isStrandedForOwner = in.remaining() > 0 && in.flag();
         return export;
     }
 }

@@ -8,6 +8,7 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import dev.vatline.wire.Value;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The objects and resolvers whose home is here, and their counts. */
@@ -111,6 +112,24 @@ public final class Exports {
     public boolean isOf(long vat, long object) {
         Export export = find(object);
         return export != null && export.vat == vat;
+    }
+
+    /** Remembers that a vat's reference is stranded, if the object is its own. */
+    void strandForOwner(long vat, long object) {
+        Export export = exports.edit(object, 0);
+        if (export != null && export.vat == vat) {
+            export.isStrandedForOwner = true;
+        }
+    }
+
+    /** Undoes {@link #strandForOwner}, and returns whether there was anything to undo. */
+    boolean takeStranded(long vat, long object) {
+        Export export = exports.peek(object, 0);
+        if (export == null || export.vat != vat || !export.isStrandedForOwner) {
+            return false;
+        }
+        Objects.requireNonNull(exports.edit(object, 0)).isStrandedForOwner = false;
+        return true;
     }
 
     /** The vat of the object that a frame is for, or {@link Names#NONE} if neither the frame nor this kernel knows it. */

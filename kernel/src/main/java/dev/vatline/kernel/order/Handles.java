@@ -12,6 +12,7 @@ import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Links;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Errors;
 import java.util.Arrays;
 
 /**
@@ -85,6 +86,29 @@ public final class Handles {
         return !abandonments.isEmpty()
                 && Names.kind(handle.name) == Names.Kind.OBJECT
                 && Arrays.stream(handle.followed()).anyMatch(position -> links.isKnownStranded(handle.home, position));
+    }
+
+    /**
+     * Follows the removal of a vat's entry. A vat cannot let go of its own object, which always has itself at hand. So if its
+     * calls to that were lost on a detour, its next entry must be stranded too.
+     */
+    void keepStranded(long vat, Entry entry) {
+        Handle handle = entry.handle;
+        if (abandonments.isEmpty() || Names.kind(handle.name) != Names.Kind.OBJECT || !homes.hasMoved(vat)) {
+            return;
+        }
+        boolean isLost = Arrays.stream(handle.fence())
+                .anyMatch(position -> abandonments.has(handle.home) || links.isKnownStranded(handle.home, position));
+        if (isLost || Errors.stranded().equals(entry.cut)) {
+            exports.strandForOwner(vat, handle.name);
+        }
+    }
+
+    /** Breaks a new entry if the last one was {@linkplain #keepStranded stranded}. */
+    void restoreStranded(long vat, Entry entry) {
+        if (!abandonments.isEmpty() && exports.takeStranded(vat, entry.handle.name)) {
+            entry.breakWith(Errors.stranded());
+        }
     }
 
     /** Has an object's handle follow all that it did, but for the frames that are lost or stranded. */

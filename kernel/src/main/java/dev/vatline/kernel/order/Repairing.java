@@ -90,6 +90,7 @@ public final class Repairing {
                 if (entry != null && entry.isUsable()) {
                     protocol.sending.renew(holder, name);
                 }
+                protocol.exports.takeStranded(holder, name);
             }
             case Repair.Forget(int home, long position) -> protocol.abandonments.forget(home, position);
             case Repair.GiveUp(int kernel) -> protocol.links.giveUpOn(kernel);

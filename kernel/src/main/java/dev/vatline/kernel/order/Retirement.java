@@ -161,6 +161,9 @@ public final class Retirement {
             if (mayLinger && waitsFor(handle.home, entry.lastFrame, holder, entry)) {
                 return;
             }
+            if (mayLinger) {
+                handles.keepStranded(holder, entry);
+            }
         } else if (mayLinger && entry.isShared && entry.outcome instanceof Outcome.Reference(long object)) {
             if (waitsFor(handle.home, entry.lastFrame, holder, entry)
                     || waitsFor(entry.lastDirectKernel(object), entry.lastDirectSequence(), holder, entry)) {

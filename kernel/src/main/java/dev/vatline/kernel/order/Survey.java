@@ -99,7 +99,13 @@ public final class Survey extends Tally {
         links.read(id, rows);
         lastBatches.put(id, 0L);
         Space.LAST_REPAIR.forEach(rows, (_, in) -> lastBatches.put(id, in.number()));
-        Space.EXPORTS.forEach(rows, (key, _) -> homes.put(key.major(), id));
+        Space.EXPORTS.forEach(rows, (key, in) -> {
+            homes.put(key.major(), id);
+            Export export = Export.read(in);
+            if (export.isStrandedForOwner) {
+                grips.add(new Grip(id, export.vat, new Handle(key.major(), id, Fence.NONE, 0), true));
+            }
+        });
         Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
         Space.CONNECTIONS.forEach(

@@ -83,6 +83,83 @@ class AbandonTest {
         }
     }
 
+    interface Echo extends Remote {
+        /** Has another object of its vat keep a reference to it. */
+        Promise<Void> hold();
+
+        /** Calls itself, and lets that other object go. */
+        void callAndLetGo();
+
+        Promise<Long> callSelf();
+
+        Promise<Long> count();
+    }
+
+    interface Holder extends Remote {
+        Echo held();
+    }
+
+    static final class Dave extends Durable<Void> implements Holder {
+        private final Echo echo;
+
+        Dave(Echo echo) {
+            this.echo = echo;
+        }
+
+        @Override
+        public Echo held() {
+            return echo;
+        }
+    }
+
+    static final class Carol extends Durable<Void> implements Echo {
+        private final List<Holder> holders = new ArrayList<>();
+        private long calls;
+
+        @Override
+        public Promise<Void> hold() {
+            holders.add(export(Holder.class, new Dave(export(Echo.class, this))));
+            return Promise.done();
+        }
+
+        @Override
+        public void callAndLetGo() {
+            var _ = callSelf();
+            holders.clear();
+        }
+
+        @Override
+        public Promise<Long> callSelf() {
+            return export(Echo.class, this).count();
+        }
+
+        @Override
+        public Promise<Long> count() {
+            return Promise.of(++calls);
+        }
+    }
+
+    @Test
+    void aVatsCallToItselfIsStrandedBehindOneThatWasLostOnADetour() {
+        Echo carol = client.await(
+                client.create("carol", Echo.class, Blueprint.of(Carol.class).onKernel(6)));
+        client.await(carol.hold());
+        move("carol", 3);
+        assertThat(client.await(carol.count())).isEqualTo(1);
+        world.run(Duration.ofSeconds(5));
+        world.isolate("south");
+        carol.callAndLetGo();
+
+        Salvage.Report report = abandon("south");
+
+        assertThat(failure(carol.callSelf()).type()).isEqualTo("Stranded");
+        assertThat(failure(carol.callSelf()).type()).isEqualTo("Stranded");
+        assertThat(report.strandedReferences()).isEqualTo(1);
+        tools.start().run(true);
+        assertThat(client.await(carol.callSelf())).as("the lost call never ran").isEqualTo(2);
+        world.assertTablesEmpty();
+    }
+
     @Test
     void aCallThatFollowsALostOneIsRejectedUntilItsReferenceIsRenewed() {
         Tally tally = client.await(Traffic.create(client, "tally", 3));
@@ -230,6 +307,10 @@ class AbandonTest {
         world.run(Duration.ofSeconds(12));
         assertThat(tools.abandon(region)).isEqualTo(new AdminReply.Done());
         return tools.start().run(false);
+    }
+
+    private void move(String vat, int kernel) {
+        client.await(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)));
     }
 
     private int openSession(String name, String region) {
