@@ -2,6 +2,7 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 
 /** An object or a resolver, at its home. */
 public final class Export {
@@ -35,6 +36,11 @@ public final class Export {
 
     public boolean hasRows() {
         return rows != RowHistory.NONE;
+    }
+
+    /** Whether an object has had weight back that it has yet to count. The addition was lost, or is on a detour. */
+    boolean isOwedWeight() {
+        return count < 0 && vat != Names.NONE;
     }
 
     void write(Encoder out) {

@@ -74,7 +74,7 @@ public final class Exports {
             return Names.NONE;
         }
         export.count -= weight;
-        if (export.count > 0) {
+        if (export.count > 0 || export.isOwedWeight()) {
             return Names.NONE;
         }
         if (mailboxes.isOpen(export.vat)) {
@@ -88,7 +88,7 @@ public final class Exports {
     /** Whether the {@link Mail.Unheld} at this index still speaks for an object. */
     public boolean isUnheld(long object, long mailIndex) {
         Export export = exports.peek(object, 0);
-        return export != null && export.count <= 0 && export.collectedBy == mailIndex + 1;
+        return export != null && export.count == 0 && export.collectedBy == mailIndex + 1;
     }
 
     public void remove(long object) {

@@ -230,9 +230,12 @@ public final class Router {
                 place.count += count.change();
                 places.tend(target, place);
             });
-        } else if (exports.find(target) == null) {
+            return;
+        }
+        Export export = exports.find(target);
+        if (export == null) {
             anomalies++;
-        } else if (count.change() >= 0) {
+        } else if (count.change() >= 0 && !export.isOwedWeight()) {
             exports.hold(target, count.change());
         } else {
             long undecided = exports.release(target, -count.change());
