@@ -87,9 +87,14 @@ final class Membership implements Setting {
                 .map(name -> cluster.prepare(name, "us"))
                 .toList();
         crew.addRegion(region);
-        Newcomer first = region.getFirst();
+        // The map has three replicas too, and now spans both regions, so only one of its keepers may lose a disk.
+        List<String> keepers = cluster.keepers();
+        Newcomer other = region.stream()
+                .filter(newcomer -> !keepers.contains(newcomer.node.name()))
+                .findFirst()
+                .orElseThrow();
         faults.inflict(List.of(
                 new Fault("destroy eu-6", six::destroy, six::start),
-                new Fault("destroy us-1", first::destroy, first::start)));
+                new Fault("destroy " + other.node.name(), other::destroy, other::start)));
     }
 }

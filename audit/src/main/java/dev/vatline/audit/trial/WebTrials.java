@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
@@ -136,9 +137,21 @@ public final class WebTrials {
             case KEY_TAKEN -> Optional.of(vat + "/0");
             case KEYED, UNKEYED -> Optional.empty();
         };
-        request.replies().stream()
-                .filter(WebReply::callsForRetry)
-                .forEach(_ -> failure.ifPresent(stage.abandoned::add));
+        Runnable excuse = () -> failure.ifPresent(stage.abandoned::add);
+        request.replies().stream().filter(WebReply::callsForRetry).forEach(_ -> excuse.run());
+        if (request.kind() == Kind.KEY_TAKEN) {
+            // A node that ends just after it has answered may not have saved that it looked.
+            stage.cluster
+                    .node(request.replies().getLast().node())
+                    .process()
+                    .ifPresentOrElse(
+                            process -> {
+                                var _ = process.onExit()
+                                        .orTimeout(5, TimeUnit.SECONDS)
+                                        .thenRun(excuse);
+                            },
+                            excuse);
+        }
     }
 
     private static boolean isServing(Stage stage, Node node, String vat) {
