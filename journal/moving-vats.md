@@ -82,6 +82,21 @@ byte is logged at the source and again at the target, on three replicas each.
 **A small vat.** With replicas in three regions, five moves of 1 MiB took 0.5 to 0.7 s each. The worst call took 111 ms more than the median, and the neighbours' p99 went from 149 to 154 ms.
 Within a region, moves took 0.1 to 0.7 s. Both of those runs were on a busy machine, whose worst calls with no move took 82 and 193 ms, so they do not show the pause.
 
+## When a kernel is abandoned
+
+The first 1,000 runs that lose a region while every vat is moving had six failures. On a later commit, 4,000 had 30, of more kinds.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A surviving vat had no name | A vat that had returned to its birth kernel was not relisted. And a shard could free a listing, and so let go of the root, before the vat's new kernel had listed it. | Every vat that has ever moved is relisted, and names are freed last. |
+| A step never ran | **A live object had been collected.** A repair takes off lost weight behind the additions under way, but cannot follow one that is on a detour. The count fell below zero. | An object is collected only at exactly zero. Below that, an addition is still to come. |
+| A call to itself ran after a lost one | A stranded reference works again once it is let go. An object does not mention itself, so its vat let go without meaning to. | The object's row remembers it, until it is renewed. |
+| A count stayed too high | A copy, or a subtraction under way, still went by way of the lost kernel after the last survey. | Every kernel is told where such an object is, and the surveys go on until no count is on such a path. |
+| An object could not be reached (found by reading) | Only its maker remembered its vat, and the vat moved again after the maker was lost. | The kernel that it leaves remembers too. |
+
+The collected object was the worst, and it looked like the mildest. It was also the only kind seen with moves that stay inside a region, as automatic ones do: 2 of 2,500 runs, and none of 3,000 since.
+The two causes of lost names were mended together, and so were those of high counts.
+
 ## What is missing
 
 - An idle holder is not told. Its first call takes a detour, by way of the object's maker and the birth kernel if it has missed several moves, and its kernel then knows.
@@ -89,5 +104,7 @@ Within a region, moves took 0.1 to 0.7 s. Both of those runs were on a busy mach
   kernel cannot be emptied and retired.
 - The pause grows with the calls that wait, also behind a parked turn.
 - A second move waits until all that the vat sent from its last kernel has passed, so a cut-off kernel delays it.
-- Moves and `abandon` meet imperfectly. Of 1,000 runs that lose a region while every vat is moving, six fail. In three an object's count stays too high. In two a surviving vat has
-  lost its name. In one a vat's call to its own object ran although an earlier one had been lost on a detour through the abandoned kernel.
+- With a region abandoned while every vat moves, 2 of 4,000 runs still fail, and neither has been traced. In seed 17633 a seam and two held frames are left over. In seed 43087 a client
+  waits for ever for a promise whose resolution was lost, perhaps because a survivor still holds its resolver.
+- A kernel that a vat leaves keeps a row for good for each of its objects whose maker has been abandoned.
+- A moved vat's stranded reference to itself is remembered by the kernel that hears of the loss. If the vat has moved on again, and settles there before that kernel has heard, it is not.

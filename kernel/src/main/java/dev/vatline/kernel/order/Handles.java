@@ -188,7 +188,7 @@ public final class Handles {
 
     /** Gives a handle's weight back to its home, and returns the position of that frame. */
     long drop(Handle handle) {
-        if (abandonments.has(handle.home)) {
+        if (!abandonments.isEmpty()) {
             steer(handle);
         }
         long weight = handle.weight + (handle.refill == Position.NONE ? 0 : REFILL_WEIGHT);

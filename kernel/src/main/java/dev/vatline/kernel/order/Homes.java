@@ -3,6 +3,7 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.kernel.link.Abandonments;
 import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Space;
@@ -59,6 +60,7 @@ public final class Homes {
 
     private final int self;
     private final Mailboxes mailboxes;
+    private final Abandonments abandonments;
     private final Table<Whereabouts> vats;
     private final Table<Long> departed;
     private final Table<Integer> redirects;
@@ -74,7 +76,8 @@ public final class Homes {
     /** Objects and vats whose makers must be told that they are gone, before the step ends. */
     private final Deque<Long> gone = new ArrayDeque<>();
 
-    Homes(Store store, Mailboxes mailboxes) {
+    Homes(Store store, Mailboxes mailboxes, Abandonments abandonments) {
+        this.abandonments = abandonments;
         self = store.kernel();
         this.mailboxes = mailboxes;
         vats = store.table(Space.WHEREABOUTS, Whereabouts::write, Whereabouts::read);
@@ -130,9 +133,9 @@ public final class Homes {
         }
     }
 
-    /** Remembers the vat of an object that has left, if it was made here. */
+    /** Remembers the vat of an object that has left, if it was made here or its maker can no longer be asked. */
     public void noteDeparted(long object, long vat) {
-        if (Names.maker(object) == self) {
+        if (Names.maker(object) == self || abandonments.has(Names.maker(object))) {
             departed.put(object, 0, vat);
         }
     }

@@ -45,10 +45,10 @@ public final class Protocol {
             Mailboxes mailboxes,
             Consumer<MoveFrame> moves,
             FailureList failures) {
-        homes = new Homes(store, mailboxes);
+        abandonments = new Abandonments(store);
+        homes = new Homes(store, mailboxes, abandonments);
         exports = new Exports(store, homes, mailboxes);
         seams = new Seams(store, agenda);
-        abandonments = new Abandonments(store);
         Gate gate = new Gate(store, exports::nextKernel, agenda, seams, abandonments);
         links = new Links(store, settings, gate, abandonments, agenda, () -> agenda.size() + mailboxes.runnableMail());
 

@@ -69,8 +69,14 @@ public final class Survey extends Tally {
     private final List<Grip> grips = new ArrayList<>();
     private final List<Grip> routes = new ArrayList<>();
 
-    /** Copies and forwarders too. A repair cannot change those, but their kernel can be told where to send. */
-    private final List<Grip> hints = new ArrayList<>();
+    /** Copies and forwarders too. A repair cannot change those, but the kernels that they may come to can be told where to send. */
+    private final List<Handle> loose = new ArrayList<>();
+
+    /** What each kernel has been told already, by kernel and object. */
+    private final Map<Key, Integer> redirects = new HashMap<>();
+
+    /** The changes to counts that are under way, each as its receiver and its name. */
+    private final Set<Key> changes = new HashSet<>();
 
     /** Each position that something follows, by its home. */
     private final Set<Key> followed = new HashSet<>();
@@ -106,6 +112,7 @@ public final class Survey extends Tally {
                 grips.add(new Grip(id, export.vat, new Handle(key.major(), id, Fence.NONE, 0), true));
             }
         });
+        Space.REDIRECTS.forEach(rows, (key, in) -> redirects.put(new Key(id, key.major()), in.count()));
         Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
         Space.CONNECTIONS.forEach(
@@ -140,8 +147,9 @@ public final class Survey extends Tally {
                 }
             });
         }
+        loose.forEach(this::announce);
+        mustWait |= changes.stream().anyMatch(change -> isCutOff(change.minor(), (int) change.major()));
         boolean isLast = !mustWait && repairs.isEmpty();
-        hints.forEach(this::redirect);
         uncreditedBytes.forEach((key, bytes) -> {
             if (bytes > 0) {
                 add(key.kernel(), new Repair.Credit(key.vat(), key.connection(), bytes));
@@ -225,8 +233,8 @@ public final class Survey extends Tally {
     }
 
     private void follow(Handle handle) {
-        if (abandoned.contains(handle.home)) {
-            hints.add(new Grip(kernel, Names.NONE, handle, false));
+        if (!abandoned.isEmpty()) {
+            loose.add(handle);
         }
         follow(handle.home, Fence.with(handle.followed(), handle.refill));
     }
@@ -278,6 +286,7 @@ public final class Survey extends Tally {
 
     private void change(long name, long change, Envelope envelope) {
         hold(name, -change);
+        changes.add(new Key(kernel, name));
         // A position means something only at its own receiver, which an object may have left.
         if (change > 0 && name != Names.NONE && homes.getOrDefault(name, kernel) == kernel) {
             additions.merge(name, Fence.of(envelope.position()), Via::join);
@@ -315,19 +324,35 @@ public final class Survey extends Tally {
         return mustWait;
     }
 
-    /** A handle with an old home finds its object by way of that, of the object's maker and of its vat's birth kernel. */
+    /** An old home finds a surviving object by way of the object's maker and of its vat's birth kernel. */
+    private boolean isCutOff(long object, int from) {
+        return Names.kind(object) == Names.Kind.OBJECT
+                && homes.getOrDefault(object, from) != from
+                && (abandoned.contains(from)
+                        || abandoned.contains(Names.maker(object))
+                        || abandoned.contains(Names.maker(vatOf(object, object))));
+    }
+
+    private void announce(Handle handle) {
+        Integer home = homes.get(handle.name);
+        if (home != null && isCutOff(handle.name, handle.home)) {
+            for (int id : lastBatches.keySet()) {
+                if (!home.equals(redirects.put(new Key(id, handle.name), home))) {
+                    add(id, new Repair.Redirect(Names.NONE, handle.name, home));
+                }
+            }
+        }
+    }
+
     private void redirect(Grip grip) {
         long object = grip.handle.name;
         if (Names.kind(object) != Names.Kind.OBJECT || Names.isHost(object)) {
             return;
         }
         Integer home = homes.get(object);
-        boolean isCutOff = abandoned.contains(grip.handle.home)
-                || abandoned.contains(Names.maker(object))
-                || abandoned.contains(Names.maker(vatOf(object, object)));
-        if (home != null && home != grip.handle.home && isCutOff) {
+        if (home != null && isCutOff(object, grip.handle.home)) {
             add(grip.kernel, new Repair.Redirect(grip.holder, object, home));
-        } else if (home == null && grip.holder != Names.NONE && !abandoned.contains(grip.handle.home)) {
+        } else if (home == null && !abandoned.contains(grip.handle.home)) {
             // It moved and was lost. Its calls now fail where they are made, like any others to an abandoned kernel.
             add(grip.kernel, new Repair.Redirect(grip.holder, object, Collections.min(abandoned)));
         }

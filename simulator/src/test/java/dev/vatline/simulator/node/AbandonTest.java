@@ -92,6 +92,8 @@ class AbandonTest {
 
         Promise<Long> callSelf();
 
+        Holder newHolder();
+
         Promise<Long> count();
     }
 
@@ -118,8 +120,13 @@ class AbandonTest {
 
         @Override
         public Promise<Void> hold() {
-            holders.add(export(Holder.class, new Dave(export(Echo.class, this))));
+            holders.add(newHolder());
             return Promise.done();
+        }
+
+        @Override
+        public Holder newHolder() {
+            return export(Holder.class, new Dave(export(Echo.class, this)));
         }
 
         @Override
@@ -158,6 +165,40 @@ class AbandonTest {
         tools.start().run(true);
         assertThat(client.await(carol.callSelf())).as("the lost call never ran").isEqualTo(2);
         world.assertTablesEmpty();
+    }
+
+    @Test
+    void aVatKeepsItsNameIfItReturnsToItsBirthKernelJustBeforeTheLoss() {
+        client.await(
+                client.create("carol", Echo.class, Blueprint.of(Carol.class).onKernel(0)));
+        move("carol", 6);
+        world.settle();
+        long vats = world.kernel(0).census().vats();
+        var _ = client.frontDesk().move(Move.to("carol", 0, Move.Authority.FORCED));
+        world.runUntil(() -> world.kernel(0).census().vats() > vats);
+        world.isolate("south");
+
+        abandon("south");
+
+        assertThat(client.await(client.lookup("carol", Echo.class).count())).isEqualTo(1);
+    }
+
+    @Test
+    void anObjectThatALostKernelMadeIsFoundAfterItsVatMovesAgain() {
+        Echo carol = client.await(
+                client.create("carol", Echo.class, Blueprint.of(Carol.class).onKernel(0)));
+        move("carol", 6);
+        Holder dave = client.await(carol.newHolder());
+        move("carol", 3);
+        world.settle();
+        world.isolate("south");
+        abandon("south");
+        tools.start().run(true);
+
+        move("carol", 5);
+        world.settle();
+
+        assertThat(client.await(dave.held().count())).isEqualTo(1);
     }
 
     @Test
