@@ -90,7 +90,7 @@ The first 1,000 runs that lose a region while every vat is moving had six failur
 |---|---|---|
 | A surviving vat had no name | A vat that had returned to its birth kernel was not relisted. And a shard could free a listing, and so let go of the root, before the vat's new kernel had listed it. | Every vat that has ever moved is relisted, and names are freed last. |
 | A step never ran | **A live object had been collected.** A repair takes off lost weight behind the additions under way, but cannot follow one that is on a detour. The count fell below zero. | An object is collected only at exactly zero. Below that, an addition is still to come. |
-| A call to itself ran after a lost one | A stranded reference works again once it is let go. An object does not mention itself, so its vat let go without meaning to. | The object's row remembers it, until it is renewed. |
+| A call to itself ran after a lost one | A stranded reference works again once it is let go. An object does not mention itself, so its vat let go without meaning to. | The object's row remembers it, until it is renewed. No move settles between a loss and its repair, which rests on argument alone. |
 | A count stayed too high | A copy, or a subtraction under way, still went by way of the lost kernel after the last survey. | Every kernel is told where such an object is, and the surveys go on until no count is on such a path. |
 | An object could not be reached (found by reading) | Only its maker remembered its vat, and the vat moved again after the maker was lost. | The kernel that it leaves remembers too. |
 
@@ -107,4 +107,3 @@ The two causes of lost names were mended together, and so were those of high cou
 - With a region abandoned while every vat moves, 2 of 4,000 runs still fail, and neither has been traced. In seed 17633 a seam and two held frames are left over. In seed 43087 a client
   waits for ever for a promise whose resolution was lost, perhaps because a survivor still holds its resolver.
 - A kernel that a vat leaves keeps a row for good for each of its objects whose maker has been abandoned.
-- A moved vat's stranded reference to itself is remembered by the kernel that hears of the loss. If the vat has moved on again, and settles there before that kernel has heard, it is not.

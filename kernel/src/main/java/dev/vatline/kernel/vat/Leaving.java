@@ -209,8 +209,10 @@ final class Leaving {
         return move.sentBytes - move.confirmedBytes < WINDOW_PAGES * rows.pageBytes;
     }
 
+    /** Frames to an abandoned kernel count as passed, so the target must have heard of the loss first. By the repair, it has. */
     private boolean isSettled(MoveOut move) {
         return (move.isRecorded || isHopeless(move))
+                && !protocol.abandonments.awaitsRepair()
                 && Arrays.stream(move.unpassed)
                         .allMatch(last -> protocol.links.passed(Position.sender(last)) >= Position.sequence(last));
     }
