@@ -158,7 +158,12 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
         } else {
             Channel moving = Objects.requireNonNull(channel);
             suspended = true;
-            afterWrites = () -> moving.deregister().addListener(_ -> leave(moving, next, newListener));
+            afterWrites = () -> {
+                // A loop that is stopping closes its channels, and takes no more tasks.
+                if (!moving.eventLoop().isShuttingDown()) {
+                    moving.deregister().addListener(_ -> leave(moving, next, newListener));
+                }
+            };
             pauseReading(true);
             runAfterWrites();
         }
