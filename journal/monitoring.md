@@ -82,3 +82,14 @@ With made-up reports of 600 nodes, a refresh of the console is about 370 KB. Chr
 
 Both exports were tried against the real programs: Prometheus 2.42, with the alerts, and the OpenTelemetry Collector's OTLP receiver
 0.144 (in `otel-tui`), with a bearer token.
+
+## What the console got wrong in an outage
+
+An operator's jobs were tried in a real browser, and the page failed half of them.
+
+| Seen | Cause | Now |
+|---|---|---|
+| Commits of 68, 82 and 122 ms all showed as 96 and 127 | Buckets that doubled | Buckets of 8%, shown by their middle. Only those in use are sent, which keeps 600 nodes under 400 kB. Prometheus gets the old 16 |
+| The header stayed green when its node hung | A refresh may rightly take 30 s | A probe of `/healthz` each second |
+| A trace with a node down looked whole | A missing end leaves no orphan | It names every node that is silent or younger than the trace. That can name too many |
+| No way to find a stuck promise | Diagnoses needed a client with a token | They also run inside a node, only when asked, and two at once at most |

@@ -57,3 +57,23 @@ about five minutes, and 6 GiB of heap.
 
 `--slowness 1.5` makes the machines slower, `--destroy` destroys the hot one at the heal, and `--nodes` gives a smaller cluster whose hot
 machines are slower. The rest of the peak is not run: it only takes 0.4 of a core from each machine.
+
+## On real machines
+
+| Machines, at the whole peak unless it says otherwise | The median chain was usual again after | The last slow chain started after |
+|---|---|---|
+| 30, at five times their share (9e104265) | 5 s | 10 s |
+| 516 (6cce87ab) | 16 s | 36 s |
+| 516, with the hot account's first machine destroyed at the heal | 11 s | Over 26 s, when the run ended |
+
+Times count from the order to heal, which took about four seconds to reach 516 machines, and are read from five-second periods. Every answer was right, and nothing collapsed. Elections were not
+counted, since placement by load also changes terms. The slow chains came only from the two regions whose chains cross the one that was cut off. They were a minority, and their cause was not found.
+The simulator has no such tail. It hands over a stalled connection's packets at the heal, where TCP waits for its next retry, so that is the first thing to look at.
+
+**What still fails** is a cluster that is far busier. Three nodes with one replica at twenty times the peak needed 111 s after a cut, and chains timed out meanwhile. At 55% of
+measured capacity they did not recover at all. [Backlogs and bystanders](backlogs-and-bystanders.md) has the likely cause.
+
+## A link that sent one frame for ever
+
+A test that makes a node send before it commits began to spin. With history lost, a receiver refused a bundle whose numbers it partly had, reported the lack at once, and got the bundle again. Sending again "only on
+evidence" had removed the timer that used to bound this. A frame now goes again at most once in 100 ms.

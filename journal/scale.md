@@ -1,8 +1,8 @@
 # From 9 processes to 600 machines
 
 **Aim.** At the peak load for each node, far chains have a p99 within 506 ms, and near chains within 130. That holds on 30 machines and
-on 102. The one run on 600 carried the whole peak with right answers, and missed both. [Performance](../docs/performance.md#separate-machines)
-has the table. The bottlenecks follow in the order that they were met.
+on 102. The one run on 600 carried the whole peak with right answers, and missed both. [The first release's figures](first-release-figures.md#separate-machines)
+have the table. The bottlenecks follow in the order that they were met.
 
 ## Slow machines: where 75 ms went
 
@@ -115,3 +115,28 @@ chains over 500 ms were in the two seconds after those requests. One generator n
 - Sending a batch's packets before it commits. The next kernel could not log its own work until the first had committed, so the
   waits would still add up, unless logs could take back committed entries.
 - Moving a popular vat, or its kernel's other vats.
+
+## The whole peak on 30 machines, and on 516
+
+One cluster of slow two-core machines, with default options. Its in-region round trip was 2 ms, a sync took 0.5 to 0.8 ms, and a node used 0.5 of a core at
+the peak, where earlier clusters used 0.3. Each row is one run of far chains.
+
+| Build | Scale | p50 | p99 | Commits a call | Packets a call |
+|---|---|---|---|---|---|
+| e54712f, with ZGC | 1 | 494 | 528 | 1.01 | 3.65 |
+| 3b7aba9 | 1 | 488 | 540 | 1.02 | 3.62 |
+| e54712f, with ZGC | 5 | 1,400 to 15,200 | Up to 31,000, and stopped before its check | | |
+| 05f1dbf | 5 | 575 | 766 | 0.19 | 1.44 |
+| 3b7aba9 | 10 | 680 | 1,248 | 0.042 | 0.78 |
+| The same, with ZGC and huge pages | 10 | 687 | 1,417 | 0.041 | 0.78 |
+| 9e104265 | 10 | 606 | 890 | 0.045 | 0.82 |
+| 9e104265, for three minutes | 20 | 1,153 | 3,315 | 0.012 | 0.34 |
+
+So the whole peak now fits, steadily and with every answer right, but not within its time. The collector is not the cause. At scale 10 the loop ran 55% of the time and waited for a
+core 35%, the tunnel took 37% of a core, and system time equalled user time. Each batch is a write to nearly each of 29 peers, and [a cadence](cadence.md) cannot merge those without spending the chain's allowance.
+The design to try next is fewer peers for a busy node: one write for each other region, which a neighbour there scatters with its own. [Fixed relays](funnels.md#against-a-fixed-second-level) lost at the usual load,
+where there is nothing to merge, and were not timed at this one.
+
+Of 600 machines, 516 could be had, so each carried 1.16 times its share (6cce87ab). Far chains had 518 and 687 ms. With `balance = false` they had 509 and 633, and near chains 153 and 237. The busiest
+node used 0.59 of a core with balancing and 0.66 without, so the hot node no longer stands out. But the map went through 114 versions in the two minutes of that run. Placement by load is
+not still at this size, probably because the machines differ, and its moves may be the 54 ms between those two p99s. The bare relay was not run on these machines.
