@@ -58,3 +58,13 @@ were Cap'n Proto 0.9.2, SwingSet 0.33.0, Pekko 1.7.0 and Restate 1.7.12, and new
 
 Restate's handlers were in TypeScript and in separate processes, so its rates include a trip that Vatline does not make. A
 program on Restate or Pekko can shorten a chain by having each object pass the rest of it on.
+
+## Against 0a0ea4b2
+
+`bench chain --load peak --scale 4` on nine nodes, three runs each in turn, on a 32-core machine that ran nothing else.
+
+| | Baseline | 0a0ea4b2 |
+|---|---|---|
+| µs a call | 680, 709, 680 | 557, 567, 566 |
+| p50, ms | 484, 484, 479 | 468, 469, 471 |
+| p99, ms | 624, 560, 558 | 490, 495, 547 |
