@@ -35,6 +35,7 @@ public final class Host implements Network {
     private boolean dark;
     private long packetsSent;
     private long bytesSent;
+    private long dials;
 
     Host(SimulatedNetwork network, String name, String region, Peer identity, Processor processor) {
         this.processor = processor;
@@ -69,6 +70,10 @@ public final class Host implements Network {
         return bytesSent;
     }
 
+    public long dials() {
+        return dials;
+    }
+
     public int openConnections() {
         return sockets.size();
     }
@@ -91,6 +96,7 @@ public final class Host implements Network {
 
     @Override
     public Connection dial(Address address, Precedence precedence, Loop loop, Connection.Listener listener) {
+        dials++;
         return Socket.connect(network, this, network.host(address.host()), precedence, loop, listener);
     }
 

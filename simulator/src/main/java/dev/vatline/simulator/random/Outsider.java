@@ -115,6 +115,15 @@ final class Outsider extends ApiVoice {
         latest.release(request.promise());
     }
 
+    long dials() {
+        return process.host().dials();
+    }
+
+    boolean isBetweenConnections() {
+        return process.host().openConnections() == 0
+                && !process.client().ended().isDone();
+    }
+
     /** Another than {@link #client}, if the process has been replaced. */
     Client latestClient() {
         return process.client();

@@ -283,6 +283,7 @@ public final class RandomRun {
     private static void comeToRest(World world, List<Outsider> clients) {
         AdminClient operator = world.operator("east");
         for (int round = 0; round < MOST_ROUNDS; round++) {
+            long dials = dials(clients);
             world.settle();
             Census census = world.census();
             if (census.parkedTurns() > 0) {
@@ -306,9 +307,14 @@ public final class RandomRun {
                 world.settle();
             } else if (census.continuations() > 0 || clients.stream().anyMatch(Outsider::isWaiting)) {
                 world.skip(LONGEST_TIMER);
-            } else {
+            } else if (dials == dials(clients) && clients.stream().noneMatch(Outsider::isBetweenConnections)) {
+                // Until a client has kept one connection through a quiet time, its kernel may hold calls for it.
                 return;
             }
         }
+    }
+
+    private static long dials(List<Outsider> clients) {
+        return clients.stream().mapToLong(Outsider::dials).sum();
     }
 }

@@ -36,6 +36,11 @@ class RandomRunsTest {
     }
 
     @Test
+    void aRunIsNotJudgedWhileAClientReconnects() {
+        assertThat(run(31_092_068).failed()).isFalse();
+    }
+
+    @Test
     void aSeedReproducesItsRunExactly() {
         LongStream.rangeClosed(1, 8)
                 .parallel()
