@@ -81,3 +81,13 @@ The audit also saw a node exit, in two runs of seven, on a null inside a `Linked
 the second loop then made the first one's check-in itself: a data race. All loops share one thread in the simulator, so it could
 not see that. Routes and connections now call `Loop.requireOwner`, which a simulated loop checks. With the race put back, the
 failover, membership and fault tests all fail.
+
+## 100,000 seeds at 0a0ea4b2
+
+Five failed, from 31065000 on.
+
+| Seeds | Symptom | Finding |
+|---|---|---|
+| 31092068 | A call never reached a client's object | The run was judged while that client was between connections. It now waits for them. |
+| 31118768 | A call overtook one that was lost with an abandoned kernel | By its story, the reference had been renewed and then passed inside data, where `Order.tell` ignores renewal. The oracle is unchanged, so this still fails. |
+| 31070215, 31078346, 31078497 | A kernel waits at the rejoin gate for a member that is gone, and asks for an override | Not traced. Each run changed members among blackouts. No answer was wrong, but an operator should not be needed. |

@@ -173,3 +173,5 @@ No seed count or fault rate was lowered, and the saved format-1 data is untouche
 | The audit excuses one `VatEnded` for each broken JavaScript session, looks at its lookup of nobody, and lets a moved producer pass the hard cap | Failures that are never looked at are now listed. A connection is one vat's traffic from one kernel | The checker's own changes, read by nobody else |
 | The audit excuses a listed 409 if the node that sent it ended within five seconds | Three were listed. Each had been answered about a second before its node was killed or stopped | The same. The list errs towards showing too much |
 | The audit's `nodes` ends by wiping only one keeper of the map | It had wiped two of three, since the map moves into a new region. The map then waited for an operator and said why | The same. Two lost disks are outside the guarantees |
+
+Random runs now wait for every live client to keep one connection before they are judged. That sends nothing, so it cannot hide a stuck call. It was read by someone other than its author.
