@@ -20,7 +20,11 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Flow control](flow-control.md) | Grants, one window and one fair queue, in place of 22 mechanisms |
 | [Recovery](recovery.md) | The collapse after a cut, reproduced and taken apart in the simulator |
 | [Backlogs and bystanders](backlogs-and-bystanders.md) | What real nodes showed of that flow control: a collapse, leaking grants, and light flows taken for heavy ones |
-| [Moving vats](moving-vats.md) | One rule that keeps order across a move, and why a move is not published |
+| [Working off a backlog](working-off-a-backlog.md) | Seven causes of a collapse under load, and the time that arithmetic allows |
+| [Fair queueing](fair-queueing.md) | One rule for the processor, in place of those that each answered a benchmark |
+| [Large values](large-values.md) | Writing them in parts before any row mentions them, and holding the turn that makes one |
+| [Moving vats](moving-vats.md) | One rule that keeps order across a move, and what a large one costs |
+| [Retiring a kernel](retiring-kernels.md) | Merging a kernel into another, with its sessions and promises, while no sender waits |
 | [Diagnosis](diagnosis.md) | Explaining and breaking a stuck promise, in a protocol that forgets |
 | [Abandoning kernels](abandoning.md) | A way out when a region is destroyed, in a protocol where nobody knows what was lost |
 | [Vat counters](vat-counters.md) | Sizes without reading the rows, when writes do not read them either |
@@ -34,9 +38,12 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Unbatched hop](unbatched-hop.md) | What a chain spends over its floor, and a cache that held the compiler back |
 | [Checkpoints](checkpoints.md) | The overlay, and RocksDB under it |
 | [Resident rows](resident-rows.md) | Keeping waiting promises out of RocksDB, logging patches, and choosing the collector |
+| [Packed pages](packed-pages.md) | Making resident rows a third of their size, and why one saturated kernel is still slower |
+| [File formats](file-formats.md) | Log segments, checkpoints and backups, byte by byte |
 | [Disk faults](disk-faults.md) | The last frame, bad sectors, full disks, `noexec`, and a short `MANIFEST` |
 | [Rejoin gate](rejoin-gate.md) | Old, empty and damaged disks, and restarts beside a dead node |
-| [Regions](regions.md) | Letting a commit travel with its packets, previews, loss, and a trial of running ahead |
+| [Regions](regions.md) | Letting a commit travel with its packets, previews and loss |
+| [Running ahead](running-ahead.md) | Hops within a region that wait for no commit, and undoing a stored batch |
 
 ## Nodes and the network
 
@@ -47,7 +54,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Cadence](cadence.md) | Fewer packets and commits on a busy node, and why 30 machines still miss their times |
 | [Finding leaders](finding-leaders.md) | Following a failover without heartbeats between all pairs |
 | [Second copies](second-copies.md) | Hiding a lost packet between regions |
-| [Diversions](diversions.md) | Going round a cut between two regions, and the wait that cannot be avoided |
+| [Diversions](diversions.md) | Going round a cut between two regions, and copies in escrow |
 | [Funnels](funnels.md) | One popular account among 600 machines |
 | [Changing the placement](changing-placement.md) | Making the choice explicit, and converting under load |
 | [Cluster map](cluster-map.md) | One agreed record that no call waits for |
@@ -56,6 +63,7 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [Start time](start-time.md) | What a node's start and idle memory are spent on |
 | [Backup](backup.md) | One consistent cut across all kernels |
 | [Queries and feeds](getting-data-out.md) | SQL over a backup, and a feed that its consumer pulls |
+| [Audit log](audit-log.md) | Entries that commit with their changes, in whichever group makes them |
 | [Monitoring](monitoring.md) | Metrics, the console, and spans from a kernel with no clock |
 | [Packaging](packaging.md) | What running the unit, a rolling upgrade and the manual's steps showed |
 
@@ -99,4 +107,5 @@ of the day. The [manual](../README.md) describes the product as it is, and [Perf
 | [A thousand nodes](thousand-nodes.md) | What grows with the cluster, in the simulator |
 | [600 processes on one machine](one-machine.md) | CPU and not memory is the limit: 600 compilers, all-to-all handshakes, and what did not help |
 | [The first release's figures](first-release-figures.md) | Every figure at e54712f, with its method |
+| [Earlier figures](earlier-figures.md) | Figures from the builds between that release and 44927156 |
 | [Scale](scale.md) | From 9 processes to 600 real machines |

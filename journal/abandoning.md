@@ -44,6 +44,8 @@ act: `--renew`. It exists because a program that keeps such a reference and neve
 - **Net corrections.** Lost weight may be all that keeps a promise alive until an addition in flight arrives. So additions are applied at once, and taken off behind their frames.
 - **Fences into the lost kernel.** I let them count as passed. The simulator (seed 2813 then) passed such a reference to a kernel that had not heard yet, and its call ran out of order
   in a kernel that was only cut off.
+- **A promise with two outcomes.** One holder can have heard its value while another's answer was lost. The second's calls fail, and it passed the promise on under its own name, so the first's calls
+  ran without them. Such a promise is now passed as a new, broken one, like a stranded reference.
 - **The map's own replica** stayed on a dead node if the loss caught it moving, or if one node of the region had been heard a moment later than the rest: a few runs in 10,000.
 
 ## Measured
@@ -60,3 +62,10 @@ All 60 surviving vats kept their names, and the tables drained to zero. This was
 - The keys of `/call` that lost shards kept are forgotten. Refusing all keys of those shards for a day would be safe, and would stop a third of keyed calls.
 - A survey copies objects' rows only to drop them, and holds the cluster's counts in one process. It has not been run on a large cluster.
 - If the map has lost its majority too, the way out is still a backup.
+
+## Lost keys
+
+A retry whose key had been on a lost kernel looked new, and ran again. Keeping each key in two regions would cost every keyed call a trip, and
+both could be lost. An heir cannot tell a retry from a new key, so it refuses both until the lost keys would have expired, and named sessions likewise.
+That is a third of new keys after one region of three, which is why an operator can end it. The status is 410 and not 502: a caller that retried
+for as long as it was refused would run twice in the end.

@@ -35,6 +35,14 @@ tries counts. 300 ms was too little: on a machine with a load of 90, a chain too
 - **A session that died with its kernel's leader lasted up to twice its lifetime**, and so did every call and promise that waited for it. Its next
   alarm only noticed that the connection was gone, and began a whole lifetime. The audit allows 90 s for a lifetime of 60, so it failed when a
   JavaScript session with open calls was under 30 s old as its node was killed. The lifetime now counts from when the new leader began.
+- **A failure of a retired kernel could not be dismissed.** Its id named that kernel, and the command was refused there. Draining a node met it too.
+- **A client that was refused a lost session's name was also listed as not having looked.** It left before it read the answer, and then
+  ended before its leaving was saved. The first fix mended only the first, and the next run showed that.
+- **A 409 was listed without the warning that its caller may have seen it**, if the session expired. Only a takeover had added it.
+- **A hidden round trip.** A link held its frames once one probe had gone unanswered for 900 ms, which a healthy but long path also does. Ten hops
+  took up to 13 trips. With that line taken out they took 11, and the collector, which was suspected first, made no difference.
+- **Open: a replica's move to a node that then dies is not turned back**, if the region has no other node. It hung for 110 s, until one was added.
+  The planner looks for a node that does not hold the replica, and the one that it was leaving still does. No answer was wrong.
 
 ## Wrong guesses
 
@@ -56,3 +64,9 @@ tries counts. 300 ms was too little: on a machine with a load of 90, a chain too
   run wiped two of those, and the map waited for `override`. Now exactly one of the three is a keeper.
 - A key that was repeated after a revocation's whole fault ran again, twice. On a busy machine that took over a minute, and the audit
   had set keys to last 60 seconds. Now only one command comes between the two uses.
+- One keyed POST ran twice in `retire`, at a load of 200. Its caller had timed out 22 times, which is longer than the audit's keys last.
+  The limit was left as it is. The audit now says when that happens, and still fails.
+- Two checks can fail with nothing wrong. At a load of over 100, the quickest of three chains took 8,578 ms. On reserved cores, 11 of 12 took 7,746 to
+  7,881 ms, and only the first was slower. And a refused change must leave the map's version as it was, but the balancer once moved a leader just then.
+
+**The rings can fail.** With the collector blind to frames in outboxes, 2 of 8 rings lost their last note.

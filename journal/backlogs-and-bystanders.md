@@ -82,7 +82,7 @@ against 147,000 to 150,000. A held flood filled at 78 to 81 MB/s against 87 to 9
 
 ## Not done
 
-**A backlog still gathers at the gate.** After a cut under heavy load, one kernel had 70,000 frames parked there and 35,000 calls behind paced objects, with almost empty inboxes. Grants count neither, so it went
+**A backlog still gathered at the gate**, which was [mended later](working-off-a-backlog.md). After a cut under heavy load, one kernel had 70,000 frames parked there and 35,000 calls behind paced objects, with almost empty inboxes. Grants count neither, so it went
 on taking frames in, and releasing them took up to a third of its time. Counting them all would throttle a kernel whose frames wait for a region that is cut off, so only those that can move should count.
 The guess that heavy flows overtake a rewound shared queue was built, and changed nothing. The measured capacity also flatters, since it is taken before the unresolved promises exist.
 

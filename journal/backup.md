@@ -29,6 +29,13 @@ A restore writes each replica's checkpoint directly, as if one entry had made al
 gets a snapshot. The backup's number and its kernels' regions go into the configuration, and not just into the data folder: otherwise a node
 that lost its disk would work out a different first map, and a region that nobody restored would serve empty kernels.
 
+## Causes that pass outside
+
+A program can hear a result through one session and act on it through another. No stamp goes with that, so a kernel that cut late had the act, and one that
+cut early lacked its cause. Cutting at a client's first packet would not help, since the first kernel to cut may answer before the last has heard of the backup.
+Something must wait, and it is the least that can: from its cut until the request to confirm, a kernel keeps its packets for clients. Turns, commits and
+calls between kernels go on. If that request takes three seconds, the clients go on and the backup fails. The surveys of `abandon` need none of this.
+
 ## Evidence
 
 In 400 seeds with about 200 payments a second, each seed took one backup in calm and tried three among every kind of fault. 999 backups

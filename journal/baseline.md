@@ -68,3 +68,23 @@ program on Restate or Pekko can shorten a chain by having each object pass the r
 | µs a call | 680, 709, 680 | 557, 567, 566 |
 | p50, ms | 484, 484, 479 | 468, 469, 471 |
 | p99, ms | 624, 560, 558 | 490, 495, 547 |
+
+## Against 32a59d91
+
+Three runs each, in turn, with the commands side by side on 32 cores. The third run of 32a59d91 was disturbed: it lost 611 s of processor time to its host.
+
+| | Baseline | 32a59d91 |
+|---|---|---|
+| `chain --load peak --scale 4`, p50/p99, ms | 486/523, 488/524, 484/531 | 477/511, 471/554, 764/950 |
+| The same at `--scale 20 --nodes 3` | 526/818, 544/664, 504/621 | 507/546, 501/576, 712/930 |
+| `calls` on four cores, thousands a second | 88, 87, 110 | 138, 193, 84 |
+| `calls --replicas 3` | 48, 50, 65 | 87, 148, 49 |
+| The whole run's CPU seconds | 1,625, 1,575, 1,492 | 1,343, 1,308, 1,125 |
+
+## Notes on the figures of 44927156
+
+[Performance](../docs/performance.md) has them. Against the first release, the three runs lost 9, 11 and 2 s of processor time to the host, and the release's lost 17, 17 and 2.
+The other commands together lost 20 s in 15,000. Their figures of ten or more were rounded down.
+
+The default load of `bench recover` was about halved when its capacity began to count held promises, so its [earlier results](earlier-figures.md) are of a heavier load.
+It came to scales of 19 for `cut` and 18 for `squeeze`. The usual p99 was then 1,080 and 1,375 ms, and the worst chain took 89 and 45 s.

@@ -115,7 +115,7 @@ caller is Java, and sends the messages that the npm package does.
 
 ### `bench recover`
 
-It times `far` chains under the peak mix, at 55% of the capacity that it first measures, or at `--scale`. `cut` cuts the hot account's region off for 30 s,
+It times `far` chains under the peak mix, at 55% of the capacity that it first measures with as many unresolved promises as that load has, or at `--scale`. `cut` cuts the hot account's region off for 30 s,
 `squeeze` gives its node a tenth of the time for 20 s, and `clients` restarts that node under 3,000 clients. Balancing is off.
 
 `recovery_s` runs from the fault's end until, for 5 s, 49 chains in 50 are within 1.2 times the p99 before. `rejoin_s` and `leading_s` run until the node's

@@ -89,5 +89,35 @@ Five failed, from 31065000 on.
 | Seeds | Symptom | Finding |
 |---|---|---|
 | 31092068 | A call never reached a client's object | The run was judged while that client was between connections. It now waits for them. |
-| 31118768 | A call overtook one that was lost with an abandoned kernel | By its story, the reference had been renewed and then passed inside data, where `Order.tell` ignores renewal. The oracle is unchanged, so this still fails. |
-| 31070215, 31078346, 31078497 | A kernel waits at the rejoin gate for a member that is gone, and asks for an override | Not traced. Each run changed members among blackouts. No answer was wrong, but an operator should not be needed. |
+| 31118768 | A call overtook one that was lost with an abandoned kernel | The oracle was wrong. The reference had been renewed and then passed inside a settled promise, which [carries its giver's references](oracle.md#what-lost-kernels-excuse). |
+| 31070215, 31078346, 31078497 | A kernel waits at the rejoin gate for a member that is gone, and asks for an override | A leader that was waiting for the clocks [ended a move too soon](rejoin-gate.md#a-member-that-had-deleted-its-copy). |
+
+## 40,000 more at cedfcb98, and later batches
+
+| Seeds | Symptom | Finding |
+|---|---|---|
+| 41011828 | A kernel waits at the rejoin gate | The same symptom as the three above. It was not traced separately. |
+| 46636 | A call overtook one that was lost with an abandoned kernel | A bug: [a promise with two outcomes](abandoning.md#what-was-nearly-wrong). `AbandonTest` has it. |
+| 41002174 | A client got a call through a promise before it was told | The call came first, and the outcome that held the promise passed it on the way to the client's thread, as it must if a method may wait. The check now allows that for a promise first found in that instant. |
+| 41003032 | A region's kernels could not be abandoned | The run waits for sound replicas before it loses a region, but asked only the replicas. One of the map's had been cut off as it lost its vote. Leaders are now asked too. |
+| 52421, 71024 | A wait never ended | One simulated client found the same dropped resolver in every round, so the next client never got to drop its own. |
+| 42008327 | A survey with nothing lost asked for another | A call went round a cycle of promises, which was broken before its close came. The survey took the close for lost. |
+| 132293 and nine more | A promise broke that the loss could not reach | The oracle did not yet follow resolvers, and a promise breaks if a lost kernel had a copy of its resolver. |
+| 110908, with `--spread` | Too few sessions were left after `close()` | They were counted while a named client was still ending its first, short session. |
+
+**A test that ran for nine minutes.** It removes the wait for a commit, and tries seeds until one shows a call lost or doubled. Only about one in 75 does. Many more stop a kernel for good, and
+a large cluster with an operator then simulates ten minutes of heartbeats, which took up to a minute or more. It now tries only small clusters with no operator.
+
+After these fixes, c31c135b passed 24,000 fresh seeds from 45000000 on, and 2,500 more that lose regions. With `--spread`, d5053d4a passed 6,000.
+
+## 100,000 seeds at c1e22a05
+
+| Seeds | Symptom | Finding |
+|---|---|---|
+| 60006924 | A new kernel asks for an override | One founder joined while the other two could not hear each other, and then its log was damaged. They forgot that it had told them [it had no history](rejoin-gate.md#the-founding). `GateTest` has it. |
+| 10001815, with `--moves` | A call overtook one that was lost with an abandoned kernel | The oracle was wrong. A vat renewed a reference, and was then given a second copy that followed the same lost call. The kernel saw that the vat was behind all of that already. The oracle kept only one missing call for each reference, so it could not tell that call from a new one. It now keeps them all. |
+| 60055031 | A kernel never served again, since a peer had frames that it did not remember | A bug: a follower [released the packets of an undone batch](running-ahead.md#taking-a-stored-batch-back) when the kernel that it needed was retired. `FollowerFinalityTest` has it. |
+| 60062731 | A kernel "recovered rows that no leader had" | **Open.** The check read only a million rows of a space, and now says so. The kernel had 4.3 million rows after [a storm of frames](retiring-kernels.md#left). |
+| 70040974, 70065386 | A new kernel asks for an override | **Open.** All three members of a kernel that was added with a new node count as empty or damaged, after a corrupt log. They look like what remains of 60006924, and were not traced. They were the only failures in 100,000 seeds at 30875130. |
+| 63001523, with `--gathered` | A kernel served, but its replicas never finished moving | A bug. Its leader shared a vote with its replacement when the plan changed, so that no voter was wanted. It waited for a wanted successor, and none can be promoted until it has left. It now hands over to any voter. `AbsentMemberTest` has it. |
+| 7028234, with `--moves` | A seam was left at rest | It was found on an earlier build. There, the [fix for 10028699](moving-vats.md#when-a-kernel-is-abandoned) ends it: lost weight was taken off ahead of a splice. |

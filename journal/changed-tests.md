@@ -154,7 +154,7 @@ No seed count or fault rate was lowered, and the saved format-1 data is untouche
 
 | Change | Evidence | Verdict |
 |---|---|---|
-| `LargeNumbersTest` lets 122 frames pass between a bystander's turns, not 4 | 82 do. The scheduler now shares by a quantum of 0.5 ms, and the bound follows from it | **Looser limit.** A bystander does wait for twenty times as many frames. Not restored |
+| `LargeNumbersTest` lets 122 frames pass between a bystander's turns, not 4 | 82 do. The scheduler now shares by a quantum of 0.5 ms, and the bound follows from it | **Looser limit.** A bystander does wait for twenty times as many frames. Restored later |
 | `ChaosIT` skipped on any failure of `real-loss` | A broken `real-loss` could never fail it | **Fixed.** It now asks the machine itself for a namespace and a tunnel |
 | `WhyTest`'s 6 s (above) | It takes 5.53 s of simulated time, and a walk 16 s | Looser, and still tells a search from a walk |
 | `TailsTest`'s overlay went from 16 to 6 MiB | A third of 6 is an eighth of 16, so the tail was the same | As strict. The tails have since gone, and `LayeredRowsTest` has both cases |
@@ -175,3 +175,39 @@ No seed count or fault rate was lowered, and the saved format-1 data is untouche
 | The audit's `nodes` ends by wiping only one keeper of the map | It had wiped two of three, since the map moves into a new region. The map then waited for an operator and said why | The same. Two lost disks are outside the guarantees |
 
 Random runs now wait for every live client to keep one connection before they are judged. That sends nothing, so it cannot hide a stuck call. It was read by someone other than its author.
+
+## Changes that came with running ahead, parts, merges and pages
+
+Someone who wrote none of them read every removed or changed line of the tests, the oracle, the random runs and the benchmarks since cedfcb98.
+No seed count or fault rate was lowered, and the saved format-1 data is untouched.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| The audit let a moved producer pass the hard cap (above) | A vat's connections now move with it | **The excuse is gone** |
+| The audit's listed 409 (above) | A node cannot both answer and save that it did. The list now says that the caller may have seen it, and offers no retry. The audit then took any number of those, whether or not a node had ended | **Loosened, and tightened.** It needs that mark, and that very node's end within five seconds |
+| `LargeNumbersTest` is back at 4 frames | | **Restored** |
+| `GrantsTest` took 90% of the work for all of it, and 12,000 waiting for half a second's | The old bounds still hold: all the work, with 867 to 3,920 waiting | **Loosened, and restored** |
+| `IntakeTest` sent 384 values of 160 KiB, not 24 of 2 MiB | Nothing sent values of many parts at once | **Narrowed, and restored.** It sends both |
+| `AbandonTest` ran without escrow | Only two of its tests need a frame to be lost. Half of the random runs that abandon have it off too | **Narrowed, and restored** for the others |
+| `ConsoleIT` asks again while the floor is "not measured" | It failed once at a high load. The page says that only if a node misses its two seconds, which is true and meant. That was read from the code, not reproduced | The test was wrong. It demands the same floor. The checker's own change |
+| The oracle's excuses for lost kernels follow references, resolvers and payments | They had covered whole runs | Stricter |
+| A renewal forgives only that object, for the renewer and those that it then gives it to | It is narrower, but reaches inside data, as the manual says | Right |
+| A client's call may come after the outcome of a promise that it first found in the same millisecond | Outcomes pass the calls that wait for its thread. The outcome is early, which order 4 allows | Slightly looser, and right |
+| A region is lost only once leaders too call every replica sound | In seed 41003032 the map had two voters at the cut, one of them in that region. Its author dumped them | Narrower, and right: that is two failures |
+| A simulated client lets go of resolvers in results that it never read | It stands in for the garbage collector. No rule changed | Right |
+| `Departures` allows more than one session to go | It now also demands that the named ones stay | Slightly looser |
+| `RetiringOperator` no longer renews stranded references to let a merge end | The product was fixed | Stricter |
+| The searches for two planted faults try more seeds: any of 1,000, and the small clusters among 3,000 | The symptoms are the same | They prove a lower rate of finding them |
+| `LayeredRowsTest` allows 1,000 written rows, not 300, and spills random values | A page is now a row. The bound on bytes is ten times lower | Looser in rows, and stricter in bytes |
+| `BacklogTest` expects 700 to 1,750 held frames, not 2,000 to 3,500 | The upper bound is the point | Stricter |
+| `FairQueueTest` lost two tests, and `FactsTest` its edges | They went with those rules. New tests cover starvation, bursts and the collector | As strict in behaviour |
+| Two samples sort their hash maps, and `LibrariesTest` moves its caches | The product's rules changed, and each has a new test | As strict |
+| Two tests of detours restart the sender's kernel first | Moves are now published. The assertions are the same | As strict |
+| `SurgeTest` is unchanged, but a constant of the product was chosen after one value failed it | It gave 973 to 1,810 against a limit of 1,500, with no trend | **Its pass says little** about that constant |
+| `bench recover` measures the capacity with the load's promises | The capacity fell from scale 55 or 60 to about 30, so 55% of it is about half the load | Fair, but **figures from before and after are of different loads** |
+| The search for a commit on two of four voters accepts a third wording | It is the ledger's check that a leader has every commit | As strict |
+| A renewal gives up, for that vat, the lost calls that it then followed | A copy that follows any other lost call is still a violation | Right |
+| `WebPortIT` opens its 30 connections one at a time | They outlasted the handshake's limit on a starved machine. The calls still race | Narrower: 30 handshakes at once are no longer tried |
+| `LinksTest` holds frames from the second unanswered probe | The product was fixed, after the audit had counted its trips | As strict |
+| The audit's `retire` expects no replica in an emptied region | Its first form demanded a share for nodes whose kernels were all retired | The test was wrong. The checker's own change |
+| The audit's large values wait for `room` before they are passed on | Two together pass its hard cap, and the first one's result can come before its sender has heard of the delivery. Two runs were cut so. That cause was reasoned, not traced | The same. The sizes are unchanged |

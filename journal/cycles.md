@@ -1,6 +1,6 @@
 # Finding cycles in bounded space
 
-There are three kinds, and each has its own answer. All were chosen by reasoning, and then checked by the random programs.
+There are four kinds, and each has its own answer. The first three were chosen by reasoning, and then checked by the random programs.
 
 **Promises resolved to each other.** A frame's `via` finds these. Only places that a program can name are listed, since every
 cycle is closed by a program resolving to something that it holds. If a cycle has no watcher, no frame would ever go round
@@ -25,3 +25,29 @@ model carries the set of calls that each call is behind, which grows with a pipe
 loose copies, each answer would bring a new unresolved copy and a new watch, without end. A place whose value has references
 therefore has a c-list like a vat's. Both promises settle there, and from then on the value is passed as plain data. What is
 left is a loop of mentions inside one c-list. It is marked when it forms, and trial deletion runs only on marked entries.
+
+## Objects that hold each other
+
+Counts never free these. The first tool read all kernels twice, at no one instant, and listed what both readings agreed on. That is good enough to report, and not to delete.
+
+| Option | Why not, or why |
+|---|---|
+| Trial deletion by frames between kernels | A new protocol that must be right under moves and abandonment, and a cost on every dropped reference. |
+| Mark a backup from a list of roots | It copies all data, and one kind of holder missing from the list deletes a live object. |
+| At a backup's cut, take what fields and rows explain off the counts | Chosen. Any count that is left over is a root, so a holder that the search does not know keeps its object alive. |
+
+These were compared on paper. Each leader reduces its rows to references, so no data leaves it. A frame's target is the one thing that no count includes, so outboxes, gates and inboxes are read for those.
+A vat that is moving counts as alive. Refusing such a cut, as `export` does, would starve a cluster that is always balancing.
+
+Garbage stays garbage, so nothing about a collection is stored. Each object is emptied, and ordinary counting does the rest. It keeps an empty state until then, so that a move still finds it.
+A reply that is lost and asked for again would silently skip rows, so parts are numbered. A search is tied to each leader's term, and gives way to a backup.
+
+`CycleCollectionTest` sends batons round rings that nothing else holds, among moves, faults and searches: 200 seeds lost no baton and left no object. It also cuts the power at each request of a collection.
+Leaving out frames, weights or mentions failed 6, 1 and 2 of 15 cases. Leaving out inboxes or moving vats failed none, so each got a test of its own.
+In a trial, three searches were added to each of 1,000 random runs, whose programs make no cycles. The 682 that got through the faults found nothing, and the oracle had no complaint.
+That trial also showed that a row outside the kernel's spaces made the scan throw.
+
+On three real nodes and eight cores of a busy machine, `cycles` took 4.5 s for 100,000 objects in pairs, and 12.8 s with `--collect`. Each is one run, with the command's own start.
+
+**Left.** The graph is in one node's memory, so a cluster with millions of objects needs the command. Marking within each kernel first would lift that. What a search costs calls has not been measured.
+A ring with a timer that always sets another is alive.

@@ -33,6 +33,14 @@ So the call stays where it is and loses its reply, and that reply fails by the o
 in an outbox may have a copy at its receiver, so it is never touched. `BreakTest` moves the real answer across the
 operator's work in 58 steps, and requires that all holders agree and that both sides win sometimes.
 
+## Starting from a row
+
+An operator knows a payment's key, and not a promise's name. Following only the promises inside the row would explain little: the usual row says `PENDING`, and the
+promise is in a step that has the key as an argument. So `why` also looks through the vat's steps for the key's parts. That is a guess, and a key such as `5` also finds a step with an amount of 5.
+Only the program knows a key's type, so each word is tried as a string and as whatever else it could be.
+
+A parked turn's stack is saved in its row, since the turn can outlast the nodes' logs. Other failures' stacks stay in the logs. Putting them in the failure would send them to every caller, browsers too.
+
 ## What went wrong
 
 - **Every promise was "in no kernel".** A client's handles have aliases, and `toString` printed the alias. No user could have

@@ -22,15 +22,37 @@ In the simulator: nine nodes, 12 vats, 200 calls a second, in which one vat call
 |---|---|---|---|---|
 | Two regions from each other | All | Either | 70 to 78% | None |
 | One from a neighbour, and 2 s later from the other | Between the other two | `region` | 59 to 63% | None |
-| The same, 0.3 s later | Between the other two | `region` | 19 to 40% | **19 to 40%** |
+| The same, 0.3 s later | Between the other two | `region` | 19 to 40% | 19 to 40%, [until escrow](#cuts-that-come-close-together) |
 | Either of those | Between the other two | `spread` | None | None |
 
 When two regions are cut, the slowest call takes 1.5 s under `region` and 1.7 s under `spread`. After that the slowest takes 326 ms under `region`, against 165 with no cut.
 
-## What cannot be avoided this way
+## Cuts that come close together
 
 In those 0.3 s Ann calls an account in the first neighbour, and passes it to Bob in the second. Bob's calls must follow hers, and hers exists only in the region that is now cut off.
-Nobody can notice a cut that soon: an acknowledgment may take 400 ms. The share depends on how few references are in use. With 90 vats, at most one of about 360 calls waited.
+The share depends on how few references are in use. With 90 vats, at most one of about 360 calls waited.
 
-The one remedy under `region` is to send a copy of Ann's frame along with the reference, always. That adds packets to every three-party call for the sake of a rare fault, so I did not build it.
-`spread` does it in effect, since her kernel's log is already in Bob's region.
+| Option | |
+|---|---|
+| Notice the cut sooner | An acknowledgment may take 400 ms, and any limit only moves the gap that fails. |
+| Send a copy of Ann's frame through Bob's region, with each such reference | Two more packets for each, and the kernel must say which frames a reference follows. |
+| **Leave copies in escrow in the third region** | Chosen. A packet for one region takes along the last 400 ms of small packets for the other, in the same write. Its receiver drops them if it still hears their region 1.5 s later, and otherwise passes them on. |
+
+`EscrowTest`'s load, in three seeds: calls between the other two regions that were sent 3 to 5 s after the second cut, and had no answer a second later.
+
+| Between the cuts | Without escrow, of about 115 | With it |
+|---|---|---|
+| 0.05 s | 2, 0, 0 | None |
+| 0.3 s | 28, 13, 40 | None |
+| 0.8 s | 52, 34, 52 | None |
+| 1.2 s | 48, 0, 41 | None |
+| None, 1.5 or 2 s | None | None |
+
+The first version failed at 0.8 and 1.2 s. Each region took the copies that the other passed on as a sign that their sender could still be heard.
+
+Its questions also buried a crowded node that had stalled, which `FunnelsTest` found. A region is now asked once until it answers, and a crowded node leaves no copies.
+
+Nine real nodes at peak, three alternating pairs: 0.45, 0.44 and 0.45 cores a node against 0.48, 0.43 and 0.42, and 1,440 bytes a call against 1,330. `far` had p99s of 530, 502 and 512 ms against 544, 505 and 500.
+
+**What still waits.** No copy is made of a packet over 2 KiB, past 256 KiB a second from one loop, on a crowded node, or of a frame that its link has not sent yet. Nor does one get out if its node sends nothing to the
+third region in time, as when the reference leaves through a neighbour. And a call on a promise that only the lost region can resolve must wait. `spread` has none of these.

@@ -14,7 +14,7 @@ The difficulty is the word "same". The retry comes from a new process, so `ann` 
 | Option | Why not |
 |---|---|
 | Hash the request's bytes | Refuses every honest retry after a restart: the names differ. |
-| Hash methods and data, and ignore references | Passes the issue's example, and still gives `bob.add(5)` Ann's answer. |
+| Hash methods and data, and ignore references | Catches the case above, but still gives `bob.add(5)` Ann's answer. |
 | The client waits until its references settle, and hashes the objects | Every keyed call would lose its pipelining, to serve the rare retry. |
 | The kernel returns the first request, and the client compares | The result's resolver would be the client's. Calls saved behind it would break if it died. |
 
@@ -64,8 +64,9 @@ row lookup. I first let lookups skip the queue for their pipelining, and the mod
 
 A list could still see later calls, in a second read. A shard now reads in one turn as far as it would need if every waiting name were gone, up to 5,000
 of those. A second round, for a shard with more than its share of a page, had a chance of about 2% at 600 shards. The share is now 25 names
-instead of 10 there, and the chance under 10^-15, unless names are chosen to collide. Holding a kernel's directory calls behind each list would be exact,
-but one unreachable shard would then stop them all.
+instead of 10 there, and the chance under 10^-15, unless names collide. Holding a kernel's directory calls behind each list would be exact,
+but one unreachable shard would then stop them all. So a host counts the changes that it passes on, and a list that needs a second round fails if the count has moved.
+The estimate had also missed that the heir of an abandoned kernel has several shards, which made a second round usual.
 
 ## Statuses
 

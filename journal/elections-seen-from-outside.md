@@ -30,8 +30,10 @@ looks just like that.
 now closes them while their leader, and perhaps a second node, is away for up to six seconds, adds a client that closes as it starts, and
 counts sessions. Before the fix, 68 of the first 300 seeds failed.
 
-**Left open.** A client that abandons a kernel for another during its start, or whose first packet is overtaken by its whole life on
-another connection, can leave an empty session. It holds nothing, and expires in ten minutes.
+A client that gave up one kernel for another during its start left an empty session there for ten minutes. It now takes a new name, and says farewell
+under the old one for as long as it lives. A shorter life for sessions that have never spoken was rejected: it would also end a live client that was cut off just after its start.
+
+**Left open.** If a client's first packet is overtaken by its whole life on another connection, or it closes before the kernel that it gave up is back, the empty session still waits its ten minutes.
 
 ## Commands that gave up
 

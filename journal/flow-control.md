@@ -59,3 +59,9 @@ capacity from vats was 1.00 to 1.02, against 0.97 to 1.10. A held flood filled a
 ## Not done
 
 Queues are still a row for each message, and not runs.
+
+## The one-hour soak
+
+At 32a59d91, nine nodes on six shared cores took 210 faults, up to three at once. None of 684,424 outcomes was wrong, and the tables were empty at the end. Entries went from 28,037 to 27,899, and a node's
+live heap from 16.4 to 17.4 MB. **The run failed its check of the disk**, which went from 700 to 798 MB between its early and late samples. The means of each ten minutes were 656, 701, 652, 642, 682, 762 MiB.
+Logs and checkpoints make that figure swing by a third, but a slow leak was not ruled out.

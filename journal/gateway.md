@@ -73,3 +73,15 @@ of the gateway or of Netty's HTTP. The first call then took 0.35 s.
 ## Sizes and tests
 
 A small result takes about 230 bytes of a session's budget, and a reference 640. Only results that hold no reference are forgotten.
+
+## Errors and declarations
+
+A JavaScript error's properties cross the cluster as one string in the failure, which only the gateway reads. A failure without it is stored as before. The string is filtered on the way
+out as well as in, because a program can make one up, and `["export", -1]` in it would name an object of the reader's session. The package can rebuild only the built-in classes, so an error of a
+program's own class comes back as an `Error` with that name as its `type`.
+
+Giving the failure's record a second constructor stopped every node that was asked for its parked turns: operators' records were decoded with the first constructor that reflection listed. The simulator's tests
+passed, and two on real nodes did not.
+
+Declarations are made from the shapes that values are read with, so they cannot drift from the rules. Each has one type for both directions, the one that comes back, since that can always be sent again.
+So a `long` is `number | bigint`. The test prints 40 real results as literals and has `tsc` check them against their declarations.

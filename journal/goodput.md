@@ -87,3 +87,27 @@ A fifth run, on disturbed cores, gave 128% of half the capacity. `bench calls`, 
 
 But in most of those runs the capacity after the surge was 40% above the one before. The heap had grown meanwhile, and was collected less often. With a fixed heap, the same change
 took goodput from 73% to 80%, in one pair. The benchmark now fixes the heap. It gives 85, 79 and 85% from vats, so that aim is still not met in every run.
+
+## A capacity that halved, and could not be made to again
+
+At 44927156 the benchmark found a capacity of 55,000 to 69,000 calls a second, and then a goodput of 126 to 179% of that. The grants were suspected, since their budget of 5,500 pieces of work
+is less than the 8,192 calls that the capacity phase keeps under way. These runs had eight cores at high priority, three at a time, on a machine whose disk and caches were shared with much other work.
+Each figure is the capacity before the surge and after it, in thousands.
+
+| Commit, oldest first | `--seconds 30` | `--seconds 15` |
+|---|---|---|
+| cedfcb98 | 136, 122 | 127, 116 |
+| The one before fair queueing | 144, 149 | |
+| 897c57eb, fair queueing | 140, 113 | |
+| e88f0c55, before timers waited behind mail | | 97, 112 |
+| 43a68e5d, before grants counted frames on their way | | 114, 104 |
+| 6338b8af, after that | 117, 117 | |
+| 44927156 | 107, 117 | |
+| d0be1280 | 112, 134 | 104, 97 and 107, 96 |
+| d0be1280 with three times the budget for work | | 96, 126 |
+
+The halving did not come back, even at the same commit, and its cause is not known. Goodput at the last two commits was 87 to 107%. The capacity phase waits for answers and the surge does not,
+so slow syncs would lower only the first. That fits the figures, but was not tested.
+
+A loss of about 15% since cedfcb98 does show. It seems to be there before the changes to timers and grants, and the larger budget did not clearly win it back. One run's two figures
+differ by as much, so these runs cannot name a commit. Nothing was changed.

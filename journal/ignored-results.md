@@ -19,6 +19,9 @@ forwarders as a call does, so it needs no case for "not yet run", "on its way" o
 was told, a keyed result, or a promise that another vat held and returned. A client that looks after it has let go reads `UNKNOWN`. A held call with a
 resolver in it is not kept, since its caller may be waiting for `ResolverDropped` and would never look.
 
+A gateway that answers 409 and then dies has not saved that it looked. Saving first would only move the gap: the node could then die before it
+answers, and nobody would hear of the failure. So such an entry says that its caller ended and may have seen it.
+
 **Only the collector knows** that Java has ignored a result. Listing after a delay instead would let an operator retry a call whose caller then reads
 "threw". An idle process may never collect, so the client asks for a collection when a failure has gone unseen for a second without one.
 

@@ -41,9 +41,11 @@ One run of each on three real nodes, on 32 cores with a load average of 70 to 10
 | A loader for each vat | Each vat would load and compile Jackson again. Not built. |
 | **Call it a cache, and drop it when it may be damaged** | Chosen. An abort can strike half way through an update or an initializer, so one that has a library on its stack replaces both loaders. |
 
-That trusts a program's author not to keep real state in a static library object. The commonest such mistake is a container, so the check calls `clear()`
-on each and refuses the program if that works. A static `MutableInt` still gets through. A turn's scope now refuses all use after it ends, so a table or
-a reference that is left in a cache gives another vat nothing. A plain object that is left there can still be read by the program's other vats.
+That trusts a program's author not to keep real state in a static library object, and no check can tell state from a cache. Two catch the usual mistakes. One calls
+`clear()`, `invalidateAll()` and `reset()` on each such object, and refuses the program if any works: a static Guava `Cache` of payment ids forgets them at a failover.
+The other follows each read of the field through its method, and refuses a call such as `set` or `increment` whose result is not an object that is used.
+Refusing each method that writes a field would also have refused lazy fields, such as an `ImmutableMap`'s `entrySet`. A turn's scope now refuses all use after it ends, so a table or
+a reference that is left in a cache gives another vat nothing. State that is hidden behind another object or method, or set through a library's static method, still gets through.
 
 ## Conversions
 

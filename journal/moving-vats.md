@@ -74,10 +74,19 @@ and 402, 411, 406 and 422 after. So it cost 2 to 5% in three pairs of four. The 
 
 **A large vat.** `bench move` has three nodes on one disk, and 500 writes a second to the vat and as many to its neighbours. At first a page of 256 KiB went every 2 ms, whatever
 the logs could take. A move of 1 GiB took 34 to 48 s, its worst call took 290 ms, and the neighbours' p99 rose from 5 to 187 ms. Pages are now heavy work at both ends, and
-the target confirms only as fast as it is admitted. In one run the move then took 38 s, its worst call 111 ms, and the neighbours' p99 rose from 9 to 88 ms. With
-the data in memory, on busy cores, it rose from 9 to 58 ms, and a quarter of the pace was no better (27 to 91 ms). So the aims of 100 ms for the vat and 5 ms for others are
-not met with a large vat, and the cause has not been found. Each
-byte is logged at the source and again at the target, on three replicas each.
+the target confirms only as fast as it is admitted. In one run the move then took 38 s, its worst call 111 ms, and the neighbours' p99 rose from 9 to 88 ms.
+
+The cause was then looked for by timing each step, commit and wait of the three kernels, with 512 MiB. My first guess, that neighbours were taken for heavy flows and made to rest, was wrong: no task ever
+waited for that. There were two causes.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| A page was a lump of processor time | With the data in memory, the neighbours' p99 still went from 8 to 75 ms. A page of 256 rows took the source 11 ms, since it listed the keys and then fetched each row. The target took as long, since it looked for an old row under each key. A call meets about nine loops, so a slower pace with the same pages had not helped. | Pages are 32 KiB, one scan brings keys and values, and only sampled keys are looked up. The same run went from 9 to 32 ms, and its pause from 100 to 69 ms. The copy takes twice as long. |
+| The three nodes share one disk | On disk the p99 went from 9 to 148 ms. Commits of the third kernel, which had no part in the move, took up to 71 ms. Each byte is logged at the source and at the target, on three replicas each, and checkpointed. | None. Pacing the pages by the time that commits take would be next. |
+
+With 1 GiB on disk, two moves then took 82 and 91 s. Their slowest calls took 88 and 247 ms, and the neighbours' p99 went from 17 to 40 ms. An hour before, that had been 36 and 65 s, 127 and 190 ms, and from 5 to 111 ms.
+These are single runs on eight cores of a busy machine. The aim of 5 ms for others is not met. `bench move` probably ran out of time because a second move waits until the first one's rows have been
+deleted, and each was read twice for that. They are now deleted without a fetch.
 
 **A small vat.** With replicas in three regions, five moves of 1 MiB took 0.5 to 0.7 s each. The worst call took 111 ms more than the median, and the neighbours' p99 went from 149 to 154 ms.
 Within a region, moves took 0.1 to 0.7 s. Both of those runs were on a busy machine, whose worst calls with no move took 82 and 193 ms, so they do not show the pause.
@@ -97,13 +106,35 @@ The first 1,000 runs that lose a region while every vat is moving had six failur
 The collected object was the worst, and it looked like the mildest. It was also the only kind seen with moves that stay inside a region, as automatic ones do: 2 of 2,500 runs, and none of 3,000 since.
 The two causes of lost names were mended together, and so were those of high counts.
 
+Two seeds were left. Tracing them, and then about 20,000 fresh ones, found eight more kinds. The first 6,000 had 15 failures, and four of those broke the order.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 17633 | After the last survey, a copy sent its close to an old home whose only way on was the lost maker. Its splice waited for ever. | A relay uses what the survey has told its kernel. |
+| 43087, 1007869 | A lost kernel had used a resolver. A survivor held it too, even in a call that waited for that very promise. | A promise breaks if a lost kernel may have used its resolver. |
+| 1008402 | **Order.** A kernel heard of a stranded frame from a detour before it heard of the loss, and skipped the check. | It checks whenever it knows of either. |
+| 1077887 | **Order.** A call that was stranded half way went on as an empty count, and that was reported as passed. | The relay reports what it knows itself too. |
+| 1068878 | **Order.** A holder knew a promise's object, and was given the same promise as broken by one whose calls on it were lost. | That strands its reference. |
+| 1001018 | A host's reference to a vat was stranded, so the vat was listed under a broken promise. | The host renews it first. |
+| 2025236 | A result became stranded between being packed for its watcher and for its place. | It is looked at again. |
+| 4023895 | A state's deletion arrived, and its export's was lost with the source. Nothing could find that row. | Deletions go children first. |
+| 5002184 | An undone call moved, and its record was lost. | The survey drops it. |
+| 7004431, 10028699 | A holder was lost while its call or its splice waited at a survivor's gate, and its weight was taken off first. | That waits for those too. |
+
+The fourth, seed 1072336, was a gap in the oracle: the vat had renewed the reference. So was [seed 10001815](bugs-found-by-simulation.md#100000-seeds-at-c1e22a05).
+
+## Two later changes
+
+**Connections move too.** A vat's count toward the hard cap stayed in its old kernel, so the audit saw two floods pass the cap uncut. Leaving the count there and copying it would count twice when a
+vat returns. So it goes with the cut, and a credit follows its vat as an answer does.
+
+**A move is published as a hint.** The source tells every kernel that has ever sent to it where the vat's first eight objects are. Nothing waits for that, and a lost hint costs one detour. The rows at the makers
+therefore stay, until their kernel is [retired](retiring-kernels.md).
+
 ## What is missing
 
-- An idle holder is not told. Its first call takes a detour, by way of the object's maker and the birth kernel if it has missed several moves, and its kernel then knows.
-- A vat that has moved keeps one row at its birth kernel and one at its home, and each of its objects one at its maker. That does not grow with the number of moves, but it means that a
-  kernel cannot be emptied and retired.
+- A holder of a later object, or one whose kernel has had a new leader since, takes one detour.
+- A vat that has moved keeps one row at its birth kernel and one at its home, and each of its objects one at its maker. That does not grow with the number of moves.
 - The pause grows with the calls that wait, also behind a parked turn.
 - A second move waits until all that the vat sent from its last kernel has passed, so a cut-off kernel delays it.
-- With a region abandoned while every vat moves, 2 of 4,000 runs still fail, and neither has been traced. In seed 17633 a seam and two held frames are left over. In seed 43087 a client
-  waits for ever for a promise whose resolution was lost, perhaps because a survivor still holds its resolver.
 - A kernel that a vat leaves keeps a row for good for each of its objects whose maker has been abandoned.

@@ -71,6 +71,23 @@ It errs toward excusing in three ways, each because a history does not show the 
 Another wrong guess was that a vat hears through `via` when the call is delivered. It hears just before, and its continuation
 runs first. The tests demand that each excuse covers under 5% of calls.
 
+## What lost kernels excuse
+
+At first, a run that lost kernels excused any missing call, any broken promise and any missing money. So it checked order, and little else. `LossReach` now follows references from the vats that
+were ever on a lost kernel. Only what they made, resolved or passed on is affected, only for the vats that it reached, and only from when it was sent to them. A promise may break only after the
+operator first asked, and the only money that may be missing is that of affected payments whose payer never learned the result.
+
+| | Before | Now |
+|---|---|---|
+| Calls between survivors that may be missing, in 2,200 runs. One in a hundred is. | All | 33% |
+| Runs that fail when kernels wrongly strand half of the calls that follow one in flight, of 200 | 1, by a crash | 82 |
+
+Two guesses were too narrow. A promise is also affected for a vat when it merely travelled there inside a call or a value that passed a lost kernel, since that kernel may be the one that subscribes for it.
+And a promise that was never resolved is affected for everybody, since a history does not show where its resolver went. A client's steps have no exact time in its kernel, so for clients only the references are narrowed.
+
+Renewal was both too wide and too narrow. Any renewal forgave all of a vat's references, and all resolvers' lost calls to that object for every vat. But it did not follow a reference inside a settled promise,
+which the manual calls the holder's own data. A past now carries the objects that its givers had renewed, and a vat remembers which lost calls it gave up by renewing. Nothing else is forgiven.
+
 ## Two levels
 
 The programs are written once, against a narrow interface. On bare kernels they were ready when the kernel was, and

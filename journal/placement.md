@@ -60,15 +60,26 @@ Vats were first evened by their kernels' whole time. `bench balance hot` then st
 for packets and seals hardly falls when vats leave. Counting only the time in vats, `hot` reached 1.23 in 31 s. Even that time falls by less than the share that leaves, so an
 order that helped does not lengthen the next rest.
 
+## Machines that differ
+
+On 516 real machines the map changed 114 times in two minutes of steady load. Those machines differ by up to twice, which the probe calls usual below 1.7, and their speeds wander with their hosts'
+other tenants. The model showed the same once each node's turns were given a factor of 0.7 to 1.4 that changed each minute. The loops there were a tenth busy, so no such move could help anybody.
+
+| Option | Result |
+|---|---|
+| Count a kernel as its steps at the region's usual price, within a factor of two of its time | Still in the model. In the simulator, sessions' cheap steps made old kernels look heavy, and new ones were given 8 vats where 6 was even. |
+| **Keep time as the measure, and let steps only excuse it** | Chosen. Time that the usual price does not explain is no reason to move, by a factor that falls from two on an idle loop to one on a half busy one. |
+
+The three keepers' nodes can still take and give back a follower now and then among 600, because the map's work puts them at the edge of both rules.
+
+Vats used to leave at one, two, four and eight a second. Half of a kernel's work then reached a node that had compiled nothing within four seconds, and chains took up to 2.8 s. An order is now spread evenly over nine seconds.
+
 ## Left as it is
 
 Doubling has not shown its target of 1.7. On one overloaded machine, the busiest node's turns fell 1.63 times by the kernels' whole time, and 1.39 times by the vats' time
 in a much noisier run. A new node's code is not compiled yet, so its vats probably look busier than they are.
 
 Sessions do not move. In the simulator, with every call from a client, doubling the nodes halved each kernel's vats and gained only 1.5 times on the busiest node.
-
-No kernel can be retired, so a cluster that shrinks keeps its kernels on fewer nodes. Moving the vats out is not enough: a kernel also has sessions, the places of
-promises and a shard of the directory.
 
 In the simulator, a hand-over from a slow node added 37 ms to a call. Copying a replica added up to 130 ms to the kernel that the receiving node leads,
 because the newcomer takes a whole window of old log on that kernel's loop. That is why a slow follower is replaced only after half a minute.

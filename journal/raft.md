@@ -39,7 +39,7 @@ MicroRaft had been left with elections, log matching, the commit rule and change
 
 | Test | Covers |
 |---|---|
-| [Scenarios](../log/src/test/scenarios/README.md) | Text files with their transcripts: figures 7 and 8 of the paper, competing changes, four voters, crossing polls |
+| `log/src/test/scenarios` | Text files with their transcripts: figures 7 and 8 of the paper, competing changes, four voters, crossing polls |
 | `PartitionsTest` | Every change of one to four voters under every two partitions, and 1,000 random orders of packets, syncs and crashes |
 | [Mutation](mutation-testing.md#the-raft-core) | What those two would notice |
 | Storms | 40 random faults on whole replicas, checked against a ledger of every batch |
@@ -88,10 +88,28 @@ they split the vote, four times over in that seed. Now the lesser of two lets it
 rule yielded even while the follower still had a leader, which put 300 ms on the p99 within a region (1,310 ms). We
 blamed the follower that is fed in batches, and added an immediate retry for it, which did not move that figure.
 
+## When a follower has caught up
+
+A follower used to count as caught up if it had synced all that the leader had appended half a second before. A soak on a
+starved machine then waited a minute for its replicas after a short cut. It happened again with the whole cluster on one
+core beside 14 busy loops. No connection was stuck, as we had suspected: the followers kept streaming, but one write of
+the log took 0.4 to 1.4 s.
+
+The rule blamed followers for slowness that the whole group shared, and it governs more than the status. In the simulator,
+with every sync at 0.6 to 0.8 s and steady writes, a member that had lost its vote did not get it back in a minute, although
+its log was ahead of the commit index. So a slow, busy group could not repair itself.
+
+A follower now owes what had *committed* half a second before. That alone would excuse two followers whose stalled disks hold
+up every commit, so the old rule still applies when nothing has committed for a second.
+
+That mends the simulated group, but not the starved soak. Beside 14 to 16 busy loops it failed in 2 of 8 runs with either
+rule, since one follower is then often more than half a second behind the other. In two runs where the loops were stopped
+50 s after the cut, the cluster was whole within six seconds.
+
 ## Packets
 
 The first byte has the format in its high four bits and the kind in its low four. The fields are those of the records in
-[Message.java](../log/src/main/java/dev/vatline/log/raft/Message.java), in order. A packet is at most about 512 KiB.
+`Message.java`, in order. A packet is at most about 512 KiB.
 
 | Kind | Message | Kind | Message |
 |---|---|---|---|

@@ -68,10 +68,37 @@ machines are slower. The rest of the peak is not run: it only takes 0.4 of a cor
 
 Times count from the order to heal, which took about four seconds to reach 516 machines, and are read from five-second periods. Every answer was right, and nothing collapsed. Elections were not
 counted, since placement by load also changes terms. The slow chains came only from the two regions whose chains cross the one that was cut off. They were a minority, and their cause was not found.
-The simulator has no such tail. It hands over a stalled connection's packets at the heal, where TCP waits for its next retry, so that is the first thing to look at.
 
-**What still fails** is a cluster that is far busier. Three nodes with one replica at twenty times the peak needed 111 s after a cut, and chains timed out meanwhile. At 55% of
-measured capacity they did not recover at all. [Backlogs and bystanders](backlogs-and-bystanders.md) has the likely cause.
+## Connections across a cut
+
+The first suspect for that tail was TCP's wait for its next retry. So 36 nodes ran in three network namespaces, with a router that dropped one region's packets for 30 s. TCP was innocent:
+the node caps its retries at a second, and chains were usual within five. But no connection had been left to retry. Each was closed after five silent seconds and then dialled from both ends, which made
+394 handshakes for 288 pairs. Among 516 machines that would be about 500 for each node of the region, just as its backlog arrives.
+
+| Option | Against it |
+|---|---|
+| Keep every silent connection for a minute | Before Linux 6.15, TCP may wait half a minute after the heal. A peer with a new address is not found. |
+| Dial beside the old connection, and take whichever answers first | Both retry each second, so half of the handshakes would still be made. |
+| **While a whole region is silent, replace one connection in five seconds. Once it answers, replace those that do not resume.** | Chosen, and the only one built. |
+
+That spares about 160 of 172 connections to a region. It spares few of eight, so a second run in namespaces, with 24 nodes, showed only that the heal is no slower. From reading, two copies of a packet that a cut had held
+apart also looked like a loss, which doubles a node's packets for 30 s. They no longer count. The hot kernel's [backlog](working-off-a-backlog.md) is the other likely cause of the tail.
+
+Keeping connections at first made recovery slower. Links went on writing a packet for each call, up to their allowance, and the hot kernel got them all at the heal. Closing had thrown them away.
+A link now holds its frames back once a probe finds its peer silent.
+
+| `sim cut --nodes 120 --slowness 1.25`, one or two seeds | Recovery | Terms |
+|---|---|---|
+| Connections closed | 26.9 and 26.6 s | 0 |
+| Kept | 35.3 s | 2 |
+| Kept, and frames held back | 23.6 and 23.4 s | 0 |
+
+With 600 nodes the last two gave 27.9 and 19.6 s. Three million packets still cross in the first three seconds, probably echoes that waited in the kept connections.
+
+## An operator in a storm
+
+`bench recover clients` said that a restarted node rejoined after 5.6 s, in the same reading in which it led again. Its log showed that it had kept up since about 2.3 s. Each request for the status makes a
+new connection, and that waited among 3,000 clients. Operators' handshakes now go before clients', and the next run read 2.7 s.
 
 ## A link that sent one frame for ever
 

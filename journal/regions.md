@@ -74,8 +74,23 @@ The first row was a surprise. Kernels no longer connect across regions, so the n
 On nine real processes at peak, the worst chain was 1,868 ms over its floor. It was 2,645 ms when the region came back cold, on the same six cores.
 Until the region is back, such a chain takes 370 ms more, because its hops then stay in one region.
 
-Two cases still need an operator, and neither loses anything. A second node restarts in the five seconds before the lost one has lost its vote: its disk might be old. Or the region is lost in the
-moment when a move gives it two of four voters.
+A node that restarts in the five seconds before the lost one has lost its vote still needs an operator, [and must](rejoin-gate.md#why-the-first-seconds-still-need-an-operator).
+
+## A region lost during a move
+
+A move adds the newcomer and then removes the leaver, so for a moment their region had two of four voters, and the other two were no majority.
+That moment is a tick or two, or a handover if the leader is the one that leaves. But a large cluster that balances its load is nearly always moving something.
+
+| Option | Verdict |
+|---|---|
+| Remove first, and then promote | Two voters remain for a moment, and then the loss of either of two regions stops the kernel. |
+| Swap the two in one entry | Unsafe: the leaver and one stayer are a majority of the old voters, and the newcomer and the other stayer of the new. |
+| Raft's joint consensus in full | Two lists of voters in every entry, answer and checkpoint. |
+| **The two share one vote, which needs both** | Chosen. For one swap it is the same quorum as joint consensus, in a few lines of `Members`. |
+
+Any three of the four are still a majority, and so are the two that stay. The newcomer is paired with the leaver in its own region, so two moves at once never leave two voters in one region either.
+Removing a stayer directly would be unsafe, since the two stayers and the two that shared need not meet. So the pair is first given separate votes. Without that step
+`PartitionsTest` loses a committed entry. `MembersTest` destroys each region at 20 moments of three kinds of move, and two of the three kinds stopped for good before.
 
 ## What it costs
 
@@ -103,26 +118,6 @@ Each rule was removed in turn. The log's runs check every released packet agains
 With every rule, 20,000 seeds of `sim --spread` and 10,000 of the log's runs with regions are clean. Two other batches of 20,000 had three failures, all of the harness: it judged a run while a client was
 between connections, and twice it killed a node just after another had stalled and lost its vote.
 
-## Running ahead within a region: not kept
+## Within a region
 
-A hop between two kernels of one region still costs 80 ms. To avoid it, a leader would send such packets before they commit, and the receiver's batch would
-be final only once the sender's is. Commit dd200de has that much, for timing: early packets, needs, and notices between the followers in each region.
-It stores no needs and cannot cancel a batch, so it is unsafe at any change of leader, and it could not be timed under faults.
-
-| Median, p99 in ms | `far` as it is | Running ahead | `near` as it is | Running ahead |
-|---|---|---|---|---|
-| Simulated, 30 nodes | 450, 452 | 450, 452 | 728, 811 | 84, 86 |
-| One disk syncs in 20 to 40 ms | 477, 602 | 595, 744 | 729, 867 | 128, 196 |
-| One node stops for 100 ms each second | 450, 534 | 450, 538 | 729, 883 | 84, 168 |
-| Real processes | 473, 519 | 463, 490 | 858, 918 | 98, 157 |
-| With 0.01% loss injected | 473, 555 | 523, 722 | | 95, 144 |
-| With 1% loss injected | 504, 567 | 517, 689 | | 107, 335 |
-
-The real rows are single runs, and runs of the same build differ by 60 ms or more at p99. Running ahead also took half as many packets again, 6.5 a call against 4.3.
-
-So it does reach the aim for `near` when all is well, and it misses the aim for `far` under loss, because every kernel of a region soon waits for the slowest
-follower of any. To keep it, it would have to switch itself off, and to be safe it would need stored needs, cancelled stretches that outlive checkpoints, and links
-that acknowledge only what is final. None of that is built, so `near` under `spread` misses its aim of 160 ms by far.
-
-One idea was not tried. A follower could leave a batch out of its log until its needs are final. Committed would then mean final, and no log would hold a
-cancelled batch. Only a leader's own disk would, and it would have to drop those at its rejoin check.
+A hop between two kernels of one region gains nothing from all this. [Running ahead](running-ahead.md) removes its 80 ms. The figures above are from before that.

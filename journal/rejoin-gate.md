@@ -36,6 +36,54 @@ a leader with a silent voter does not hand over to the preferred one.
 On real processes, three times, one node of three was destroyed under load. Five seconds later the others were stopped and killed, singly and together, before and during `nodes replace`. Every kernel
 served within 0.7 to 3.3 s of each of the 15 restarts, with no override. In one run the command itself gave up: each new leader of the map takes nine seconds to learn who is alive, and it had 20 s in all. It now has a minute.
 
+## Why the first seconds still need an operator
+
+Voters A, B and C. A falls silent, and B restarts before A has lost its vote. Compare two histories:
+
+1. B's disk is current, and nothing has committed that C lacks.
+2. C was cut off for a while, and A and B committed an entry. B then came back on a copy of its disk from before that.
+
+B's disk, C's disk and C's memory are the same in both, and A says nothing in either. So any rule that goes on in the first goes on in the second, where it
+loses a confirmed entry that waiting for A would have kept. It makes no difference that C led, since A and B can elect A without it. `GateTest` plays both.
+Only evidence from outside those disks can tell them apart, and a loss of power leaves none.
+
+| Evidence that was considered | Why it was not built |
+|---|---|
+| A clean stop tells one peer where it stopped | Safe only with one witness and a token against late packets, and it covers neither a crash nor the witness's region being the lost one. |
+| The last synced position, kept in shared memory | Covers a process's restart, but not a machine's or a container's. |
+| A clean stop waits until a silent voter has lost its vote | Misses a stop in the first second, and the likelier order, in which the node is down already. |
+
+## A member that had deleted its copy
+
+Four seeds in 140,000 ended with every replica waiting for a former member. The entry that removed it was on all three disks, but none recorded that it had committed, so the gate
+still asked that member. It never answered, because the map had ended the move and it had deleted its copy.
+
+A leader was meant to commit once more before it reported a move done. It did that through its kernel, and skipped it when no kernel was running, which was written for the map's own group. But a kernel also does not run
+while it waits for the clocks to agree, as after a blackout. A second blackout in the next second then kept the record off the disks.
+
+**Why it was missed.** The rule was in the node, and the log's own runs never delete a copy. It took two blackouts around one move.
+
+Now the log confirms the members itself, with an empty batch, whether or not a kernel runs. It also demands that the latest members are the wanted ones, with no learner. The report used to look only at the committed
+voters, so it could have ended a move that had been called off while its newcomer's promotion was on its way.
+
+| Option | Why not |
+|---|---|
+| Report only while the kernel serves | A replica that refuses to serve could never move. |
+| Commit the kernel's open batch | After a failure, it holds half a step. |
+| A node with no copy answers the gate as an empty disk | An old lone copy would then pass, on the word of a member that its group had since left. |
+
+## A member that left and returned empty
+
+Seed 60086845 lost commits with one lost disk. A group moved from A, B and C to A, C and D while C's disk was full, and B deleted its copy. A got an old disk, D was down, and
+the map gave the group back to B. A, C and the empty B all showed the first voters, so they passed the gate and elected C.
+
+An empty voter already made the gate ask the members that the map wants. But D was now leaving, and those were asked only if nobody had entries. B also exempted itself, as if its own empty disk were the one fault.
+Now, with no leader and any voter empty, itself included, the gate waits for every holder that the map names. `GateTest` has both halves.
+
+**Why it was missed.** A deleted copy is an empty disk that no fault made, so it can meet a real one. That takes a move and its reversal while a third replica stays behind.
+
+Reading the fix showed a race. A's old disk has an old map too, which does not name D, and B's answer can arrive before the newer map does. So an answer now carries its map's version, and a replica with entries counts an empty member's answer only under a map as new.
+
 ## The founding
 
 Two founders could elect a leader and commit while the third, which had answered them at the gate, had written nothing.
@@ -63,7 +111,11 @@ second longer, since withheld ballots must be asked for again.
 **One case is left.** A founder joins, and its log is damaged before either of the others has joined. That looks just like an old
 group with two wiped disks and a damaged one, so the gate stays shut. With damage allowed during the founding, 2 of 6,000 of
 the log's random runs met it. The file's small size could tell the two apart, but that was too frail a reason to discard a log.
-The world's fault schedule does not avoid the case.
+The world's fault schedule does not avoid the case, and seed 60006924 met it in a kernel that was added with a new node.
+
+That founder could only join because the others were at their gates, and there they had heard it say that it had no term. Its later, damaged answer replaced that one.
+Now the earlier answer stands, since the first election needs the asker too. That is as safe as losing the later packet. So the case is left only if both of the others
+missed that answer, or have restarted since.
 
 ## A lone founder
 
@@ -78,11 +130,13 @@ has moved on.
 A first start of nine simulated nodes with one replica, 40 ms apart, now takes 250 ms, up from 10 or less. One node alone, and three
 replicas, take as long as before.
 
-Waiting for the keepers at every start would also cover an old disk, but nodes could then not restart while the keepers are down. Groups of
-three do not wait either: their founders hold each other back, and a first start would take two elections in a row.
+Waiting for the keepers at every start would also cover an old disk, but nodes could then not restart while the keepers are down. 
+Groups of three did not wait either, so a region that lost every disk founded its kernels again, and served them empty. Now the keepers record each kernel that a
+node says it has run, and founders wait to hear that theirs is not among them. A first start takes two elections in a row. A command that marks a folder as new, like
+`initdb`, would cover the loss of every disk in the cluster too, but the first release's steps for founding would stop working.
 
 These remain, and each takes a lost disk where there is one replica, or three lost disks: an old disk that runs a kernel that has since moved ([but cannot displace it](cluster-map.md#ending-a-move));
-the wiped founder of a cluster that began as one node; and founders that are all wiped, and hear only from each other.
+the wiped founder of a cluster that began as one node; and founders that are all wiped together with the keepers.
 
 ## One way to recover
 
@@ -115,7 +169,7 @@ The last row is as it should be: with peers, the gate makes a shortened log harm
 An old disk looks like any other, so every restart is suspect. Before a replica takes part:
 
 1. It asks every other voter what it has on disk. Unless a leader answers, it also asks every member that the cluster
-   map names, and then does not wait for a former voter that the map shows as removed.
+   map names, coming or leaving, and then does not wait for a former voter that the map shows as removed.
 2. It takes the highest term, with its vote spent.
 3. Until it has caught up with the best log that it heard of, it neither stands nor votes for a log behind that one.
 4. A follower that has answered it [releases](../docs/architecture.md#replicas-in-three-regions) no more packets on the strength of what it had synced before.
@@ -134,7 +188,7 @@ of three replicas have empty or damaged disks and the third is not leading, beca
 
 A founder that has not joined yet has an empty disk too. So a group's first election needs every founder, and while no disk has a
 term, the gate opens however many are empty. One case still needs an override, and loses
-nothing by it: a founder's new log is damaged before either of the other two has joined.
+nothing by it: a founder's new log is damaged before either of the other two has joined, and neither remembers its answer from before.
 
 A newcomer joins as a learner, and votes once it has caught up. A member that is silent is removed before its
 replacement is promoted, and one that answers is removed after. A leader that must leave hands over first. Any leader

@@ -7,6 +7,8 @@ minutes. Each row was written to RocksDB on three replicas, compacted, read back
 Figures are from `bench chain --load peak --scale 20 --vats-per-node 1000` on three local nodes with three replicas and 2 GiB heaps, on six cores
 of a busy virtual machine. Profiles were taken with async-profiler, and shares are given as µs for a call.
 
+[Packed pages](packed-pages.md) have since replaced the runs and the slabs of pages that are described here.
+
 ## Where a waiting promise lives
 
 | Option | Why not |

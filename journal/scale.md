@@ -140,3 +140,32 @@ where there is nothing to merge, and were not timed at this one.
 Of 600 machines, 516 could be had, so each carried 1.16 times its share (6cce87ab). Far chains had 518 and 687 ms. With `balance = false` they had 509 and 633, and near chains 153 and 237. The busiest
 node used 0.59 of a core with balancing and 0.66 without, so the hot node no longer stands out. But the map went through 114 versions in the two minutes of that run. Placement by load is
 not still at this size, probably because the machines differ, and its moves may be the 54 ms between those two p99s. The bare relay was not run on these machines.
+
+## Thirty machines again, after packed pages
+
+Another cluster of two-core machines, with default options and syncs of 0.2 to 0.5 ms. A bare durable relay on it, at the peak's 42 chains a second a node, gave medians of 467 to 470 ms and p99s of 482 to 496.
+Each row is one run of far chains, at 44927156 unless it says otherwise.
+
+| Load | p50 | p99 | Cores a node | Commits a call | Packets a call |
+|---|---|---|---|---|---|
+| Scale 1 (3210b2f5) | 503 | 545 | 0.46 | 1.00 | 4.09 |
+| Scale 10 | 541 | 694 | 0.57 | 0.069 | 1.10 |
+| Scale 10, with each replica on its own loop | 731 | 1,156 | 0.65 | 0.036 | 0.74 |
+| The whole peak, for five minutes | 851 | 2,304 | 0.83 | 0.015 | 0.41 |
+
+The whole peak was steady: the median of each five seconds stayed between 770 and 1,060 ms. A call cost 98 µs and 18 kB there.
+
+**The bottleneck is the one loop**, which ran for 64 to 72% of the time and waited for a core for 22 to 25%. So it is never idle, though a quarter of the machine is. Of a node's samples, turns were 34%, seals 13, the
+log 12, Netty and TLS 6, taking packets in 5 and the sockets' system calls 5. The disk's thread had 10. The tunnel took another 27% of a core.
+
+**Two other designs.**
+
+- *Followers on other loops*, so that the second core is used and no follower's acknowledgment waits behind turns. It is the third row, and much worse: commits halved, so each took longer. With three loops, the
+  disk's threads and the tunnel on two cores, the likely cause is more waiting for a core. That was not traced.
+- *One write for each other region, scattered by a neighbour*, was dropped on paper. It cuts a batch's writes from 33 to 15 only if the neighbour holds the packets for its own next batch. At equal cost the period falls to 0.45
+  of what it was, but a hop waits for half of it twice, and for one more trip. The profile above also puts writes at 3%, so the guess that they were the bottleneck was wrong at this load.
+
+What remains is less work in turns and seals: one record for a promise and its continuation, and fewer copies of bytes.
+
+At scale 10 (3210b2f5), the first region was cut off for 30 s. The median was usual about 8 s after the heal, and no chain that began after 13 s was slow. The kernels' terms rose by two and the map
+changed twice, which fits two hand-overs by load, but the reasons were not read. At scale 1 the map did not change in the two minutes of its run.

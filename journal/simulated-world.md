@@ -57,7 +57,7 @@ without that, and 9,571 further storms passed. `LongStormTest` is a run of this 
 ## Can the scenarios fail?
 
 Each rule was taken out of the kernel by hand, and the order, crash and overload scenarios were run. A case's number begins
-the names of its [tests](../simulator/src/test/java/dev/vatline/simulator/scenario).
+the names of its tests, in the simulator's package `scenario`.
 
 | Without | Cases that fail |
 |---|---|

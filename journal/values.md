@@ -65,8 +65,7 @@ benchmarks, which puts a field's list in a row and then adds to the field. Such 
 only if the change is saved nowhere and did not just empty it.
 
 **`Set.of` iterates in another order in each JVM,** so a failover could move a remainder's cent to another payee. The meter replaces it and its relatives
-with ones that keep the order given. `HashMap` is left as it is, although its order also varies for keys that hash by identity, such as enums: making it
-linked would change the results of every program with string keys, and differ from what the test kit runs.
+with ones that keep the order given. It does the same for [hash maps](#the-order-of-a-hash-map).
 
 **Strict input needs no flag.** A vat cannot know who sent a message, and a flag on the message would miss resolvers and JavaScript's
 answers. But JSON objects reach the writer as maps, and Java's records as records. Maps are now written with a count and records with
@@ -88,3 +87,30 @@ machine:
 
 The last is the price of listing a mutable row three times: at its `get`, its `put` and the turn's end. The first version of `RoundTrip`
 told shapes apart with a switch on types, and added about 800 ns to the fourth turn. Testing for the usual shapes first removed most of that.
+
+## Two fields, one list
+
+`this.pending = list; this.all = list;` gave each field a copy from the second turn on, so a change through one was missing from the other.
+
+| Option | Verdict |
+|---|---|
+| Fail the turn | `latest = order; orders.add(order)` is ordinary and harmless, and any record with a list in it would have failed. |
+| Fail only the later turn that changes one copy | Needs all that keeping the sharing needs, and then leaves the object stuck. |
+| CBOR's tags for shared values | The first place must be tagged before the second is known, and writing twice would export objects twice. Every reader of state would have to follow them. |
+| **Write each place in full, and list the repeats' offsets after the fields** | Chosen. State with no repeat keeps its bytes, and a migration, a rollback or an export reads a place as before. |
+
+Only what can change counts, or two fields that start as `List.of()` would become one list. A record with a list inside counts, since its
+constructor may copy the list. Rows and messages need nothing: they are copied at the `put` or the call, so every turn sees the same. In three alternating runs
+of `TurnCost`, the turn with ten records took 3,171 to 3,263 ns, against 3,187 to 3,249 with the search left out, and allocated up to 176 bytes more.
+
+A view, such as `unmodifiableList(items)`, hides what is behind it. The turn that saves one changes each other field that could be behind it for
+a moment, and fails if the view follows. A view that is nested in a value is not found, and an empty one may not be.
+
+Trying all this on a cluster found one more. A payment to oneself got one row twice, changed each copy and put both, and the debit vanished. That now fails the turn.
+
+## The order of a hash map
+
+Netting by `groupingBy(Trade::currency)` gave another order on each node, since enums and `Currency` hash by identity. Setting an enum's cached hash would
+need the JDK's internals, and would miss `Currency`. A map that changes its order only on meeting such a key would have to override all of
+`HashMap` and its views. So the meter makes every new one linked. That reorders maps with string keys once, at the upgrade, and
+differs from a test that the kit runs unmetered. Java promises no order, and a saved map was linked already.

@@ -36,6 +36,7 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>examples/src/main/**</include>
+        <include>examples/payments/src/**</include>
       </includes>
     </fileSet>
   </fileSets>

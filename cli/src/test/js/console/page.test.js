@@ -54,8 +54,13 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
 
   await chain(traced(TRACE).lookup("boston"));
   await page.getByLabel("Trace id").fill(`00-${TRACE}-b7ad6b7169203331-01`);
-  await page.getByLabel("Trace id").press("Enter");
-  await page.getByText(`Spans of trace ${TRACE}`).waitFor();
+  // A busy node can miss the two seconds that it has for timing the network. The page then says so.
+  const floor = page.locator(".summary .good");
+  await until(async () => {
+    await page.getByLabel("Trace id").press("Enter");
+    await page.getByText(`Spans of trace ${TRACE}`).waitFor();
+    return (await floor.textContent()) !== "not measured";
+  });
   assert.equal(await page.locator(".timeline title", { hasText: /^[a-z]+ (via|referrals): ran/ }).count(), 10);
   assert.equal(
     await page.locator(".timeline .label").count(),
@@ -63,7 +68,8 @@ test("it shows a working cluster, and draws a chain beside its floor", async (t)
   );
   await page.getByLabel("Trace id").blur();
   await photograph(page, "console");
-  const floorMillis = Number.parseFloat(String(await page.locator(".summary .good").textContent()));
+  const [amount, unit] = String(await floor.textContent()).split(" ");
+  const floorMillis = Number(amount) * (unit === "s" ? 1000 : 1);
   assert.ok(floorMillis >= 400, `ten crossings of 40 ms cannot take ${floorMillis} ms`);
   isBusy = false;
   await Promise.all(load);

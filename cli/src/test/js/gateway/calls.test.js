@@ -21,6 +21,13 @@ test("values cross exactly, in both directions", async (t) => {
   assert.deepEqual({ ...invoice }, { amount: 12.1, due: "2030-01-02T03:04:05.006Z" });
 });
 
+test("negative zero can be sent as text", async (t) => {
+  const play = fresh(session(t));
+  assert.equal(await play.inverse("-0"), -Infinity);
+  assert.equal(await play.inverse(0), Infinity);
+  assert.equal(await play.inverse(-Infinity), -0);
+});
+
 test("a value of 15 MiB crosses, and one of 17 MiB fails only its call", async (t) => {
   const play = fresh(session(t));
   const large = Buffer.alloc(15 << 20, "vat");

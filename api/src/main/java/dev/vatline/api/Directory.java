@@ -19,7 +19,10 @@ public interface Directory {
     /** Looks the name up, and creates the vat if there is none. */
     <T extends Remote> T getOrCreate(String name, Class<T> type, Blueprint blueprint);
 
-    /** Up to {@code limit} vats (at most 1,000) in order, whose names start with a prefix and come after a name. */
+    /**
+     * Up to {@code limit} vats (at most 1,000) in order, whose names start with a prefix and come after a name. In the rare
+     * case that it could show the effect of a later call, it fails with {@code ListOvertaken}: ask again.
+     */
     Promise<List<Entry>> list(String prefix, String after, int limit);
 
     /** Ends a vat: its state is discarded, references to its objects break, and its name becomes free. */

@@ -21,13 +21,19 @@ public final class Failure extends RuntimeException {
     private final String type;
     private final String message;
     private final String origin;
+    private final String details;
 
     public Failure(Certainty certainty, String type, String message, String origin) {
+        this(certainty, type, message, origin, "");
+    }
+
+    public Failure(Certainty certainty, String type, String message, String origin, String details) {
         super(null, null, false, false);
         this.certainty = certainty;
         this.type = type;
         this.message = message;
         this.origin = origin;
+        this.details = details;
     }
 
     /** The failure that an error stands for. A {@code Failure} stands for itself. */
@@ -65,6 +71,11 @@ public final class Failure extends RuntimeException {
     /** Where it began: a vat and its method, a client or a kernel. */
     public String origin() {
         return origin;
+    }
+
+    /** For an error that JavaScript threw, its name, properties and cause as JSON. Otherwise empty. */
+    public String details() {
+        return details;
     }
 
     @Override

@@ -19,6 +19,7 @@ public final class Decoder {
     private final int end;
     private int offset;
     private @Nullable LongFunction<byte[]> keeper;
+    private @Nullable Function<Decoder, LargeArray> largeKeeper;
 
     public Decoder(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -47,6 +48,12 @@ public final class Decoder {
     /** Says where the arrays are that were {@linkplain Encoder#settingAside set aside}. Otherwise they are malformed. */
     public Decoder fetching(LongFunction<byte[]> keeper) {
         this.keeper = keeper;
+        return this;
+    }
+
+    /** The same for those that were {@linkplain Encoder#settingLargeAside set aside in parts}. */
+    public Decoder fetchingLarge(Function<Decoder, LargeArray> keeper) {
+        largeKeeper = keeper;
         return this;
     }
 
@@ -112,12 +119,25 @@ public final class Decoder {
 
     public byte[] bytes() {
         long announced = amount();
+        if (announced == Encoder.SET_ASIDE + Encoder.IN_PARTS && largeKeeper != null) {
+            return largeKeeper.apply(this).whole();
+        }
         if (announced >= Encoder.SET_ASIDE && keeper != null) {
             return keeper.apply(announced - Encoder.SET_ASIDE);
         }
         int length = within(announced);
         offset += length;
         return Arrays.copyOfRange(buffer, offset - length, offset);
+    }
+
+    /** The next array, if it was set aside in parts. Otherwise null, and {@link #bytes} reads it. */
+    public @Nullable LargeArray large() {
+        int start = offset;
+        if (largeKeeper != null && amount() == Encoder.SET_ASIDE + Encoder.IN_PARTS) {
+            return largeKeeper.apply(this);
+        }
+        offset = start;
+        return null;
     }
 
     /** Passes over what {@link #bytes} would copy, and returns its length. It ends at {@link #offset}. */

@@ -20,6 +20,9 @@ public final class Encoder {
     /** In place of an array's length, this or more says that the array has been set aside. */
     static final long SET_ASIDE = 1L << 31;
 
+    /** The number of an array that is set aside in parts. No other array has it. */
+    public static final long IN_PARTS = 0;
+
     /** An array that belongs before an offset of the buffer. */
     private record Borrowed(int offset, byte[] bytes) {}
 
@@ -29,6 +32,7 @@ public final class Encoder {
     private int borrowedBytes;
     private int leastAsideBytes = Integer.MAX_VALUE;
     private @Nullable ToLongFunction<byte[]> keeper;
+    private @Nullable BiConsumer<LargeArray, Encoder> largeKeeper;
 
     public Encoder() {
         this(64);
@@ -42,6 +46,12 @@ public final class Encoder {
     public Encoder settingAside(int leastBytes, ToLongFunction<byte[]> keeper) {
         this.leastAsideBytes = leastBytes;
         this.keeper = keeper;
+        return this;
+    }
+
+    /** From now on, {@link #large} leaves the bytes to {@code keeper}, which may write where they are. */
+    public Encoder settingLargeAside(BiConsumer<LargeArray, Encoder> keeper) {
+        largeKeeper = keeper;
         return this;
     }
 
@@ -101,6 +111,15 @@ public final class Encoder {
         borrowed = borrowed == null ? new ArrayList<>() : borrowed;
         borrowed.add(new Borrowed(size, bytes));
         borrowedBytes = Math.addExact(borrowedBytes, bytes.length);
+        return this;
+    }
+
+    /** As {@link #bytes}, unless such arrays are {@linkplain #settingLargeAside set aside}. */
+    public Encoder large(LargeArray array) {
+        if (largeKeeper == null) {
+            return bytes(array.whole());
+        }
+        largeKeeper.accept(array, number(SET_ASIDE + IN_PARTS));
         return this;
     }
 

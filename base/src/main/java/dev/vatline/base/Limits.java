@@ -14,6 +14,9 @@ public final class Limits {
     /** One packet between kernels, or between a client and a kernel. */
     public static final int PACKET_BYTES = 64 << 20;
 
+    /** A larger value is stored and sent in parts of this size. */
+    public static final int PART_BYTES = 128 << 10;
+
     /** The acts of one turn or one client request. */
     public static final int TURN_ACTS = 100_000;
 

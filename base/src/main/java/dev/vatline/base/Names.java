@@ -75,6 +75,10 @@ public final class Names {
         return of(kernel, 1, Kind.RECORD);
     }
 
+    public static boolean isSystemVat(long name) {
+        return name == systemVat(maker(name));
+    }
+
     /** A name as people read it, such as {@code p3.1207}. */
     public static String show(long name) {
         return "#opr".charAt(kind(name).bits) + (maker(name) + "." + serial(name));

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * All that a kernel remembers: ordered keys and their values. Reads see every earlier write, committed or not. The
  * driver commits the writes between two seals as one batch.
  *
- * <p>Keys sort as unsigned bytes. A key's first byte is its space, and a scan stays within one space. Space 255 is
- * reserved. Neither side changes an array after handing it over.
+ * <p>Keys sort as unsigned bytes. A key's first byte is its space, and a scan stays within one space. Spaces 254 and
+ * 255 are reserved. Neither side changes an array after handing it over.
  */
 public interface Rows {
     /** One key and its value. */
@@ -39,4 +39,18 @@ public interface Rows {
 
     /** Deletes a key that may be absent. */
     void delete(byte[] key);
+
+    /**
+     * An insert, a put or, with no value, a deletion, for which the caller need make no arrays. It may change the key
+     * afterwards, and the encoder is left empty.
+     */
+    default void writeLent(byte[] key, @Nullable Encoder value, boolean isInsert) {
+        if (value == null) {
+            delete(key.clone());
+        } else if (isInsert) {
+            insert(key.clone(), value.finish());
+        } else {
+            put(key.clone(), value.finish());
+        }
+    }
 }

@@ -1,6 +1,7 @@
 package dev.vatline.cli;
 
 import dev.vatline.cli.admin.AbandonCommand;
+import dev.vatline.cli.admin.AuditLogCommand;
 import dev.vatline.cli.admin.BackupCommand;
 import dev.vatline.cli.admin.BreakCommand;
 import dev.vatline.cli.admin.CyclesCommand;
@@ -15,6 +16,7 @@ import dev.vatline.cli.admin.ParkedCommand;
 import dev.vatline.cli.admin.PlacementCommand;
 import dev.vatline.cli.admin.PromisesCommand;
 import dev.vatline.cli.admin.RestoreCommand;
+import dev.vatline.cli.admin.RetireCommand;
 import dev.vatline.cli.admin.StatusCommand;
 import dev.vatline.cli.admin.TokenCommand;
 import dev.vatline.cli.admin.WhyCommand;
@@ -30,6 +32,7 @@ import dev.vatline.cli.programs.EnvCommand;
 import dev.vatline.cli.programs.NewCommand;
 import dev.vatline.cli.programs.ProgramsCommand;
 import dev.vatline.cli.programs.RollbackCommand;
+import dev.vatline.cli.programs.TypeScriptCommand;
 import dev.vatline.cli.programs.UpgradeCommand;
 import dev.vatline.cli.programs.VatsCommand;
 import dev.vatline.cli.sim.SimCommand;
@@ -59,6 +62,7 @@ public final class Main {
             UpgradeCommand.class,
             RollbackCommand.class,
             ProgramsCommand.class,
+            TypeScriptCommand.class,
             VatsCommand.class,
             CallCommand.class,
             EnvCommand.class,
@@ -72,7 +76,9 @@ public final class Main {
             ParkedCommand.class,
             FailuresCommand.class,
             LogsCommand.class,
+            AuditLogCommand.class,
             NodesCommand.class,
+            RetireCommand.class,
             PlacementCommand.class,
             OverrideCommand.class,
             AbandonCommand.class,

@@ -12,6 +12,7 @@ import dev.vatline.examples.settlement.Branch;
 import dev.vatline.node.NodeProcess;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.platform.inject.Conditions;
+import dev.vatline.values.directory.Move;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import java.util.stream.IntStream;
 public final class Rehearsal {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final int PAYMENTS = 200;
+    private static final int MOVES = 4;
 
     private Rehearsal() {}
 
@@ -62,6 +64,11 @@ public final class Rehearsal {
                 Account payer = banks.getFirst().open("payer" + number);
                 payer.deposit(2);
                 client.await(payer.pay(banks.getFirst().via("other").open("payee" + number), 1), PATIENCE);
+                if (number % (PAYMENTS / MOVES) == 0) {
+                    // A node would otherwise load the classes of a move while its first vat is stopped.
+                    var _ = client.frontDesk()
+                            .move(Move.to("bank1", 1 + (number / (PAYMENTS / MOVES) + 1) % 2, Move.Authority.FORCED));
+                }
             }
         }
     }

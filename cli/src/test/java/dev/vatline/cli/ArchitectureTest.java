@@ -112,6 +112,11 @@ class ArchitectureTest {
     }
 
     @Test
+    void theKernelsPackagesFormNoCycle() {
+        slices().matching("dev.vatline.kernel.(*)..").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
     void examplesUseOnlyThePublicApi() {
         noClasses()
                 .that()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.vatline.api.Blueprint;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import dev.vatline.cluster.Ports;
 import dev.vatline.examples.settlement.Account;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
@@ -13,14 +14,11 @@ import dev.vatline.platform.Address;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,14 +91,7 @@ class OperationsIT {
     }
 
     private void found() throws Exception {
-        List<ServerSocket> held = new ArrayList<>();
-        for (int i = 1; i <= 5; i++) {
-            held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-            addresses.put("eu-" + i, new Address("127.0.0.1", held.getLast().getLocalPort()));
-        }
-        for (ServerSocket socket : held) {
-            socket.close();
-        }
+        Ports.free(5).forEach(address -> addresses.put("eu-" + (addresses.size() + 1), address));
         run("authority", "create", file("secrets"), "eu-1", "eu-2", "eu-3", "eu-4", "eu-5");
         digestLine = run("token", "first", file("admin.token")).output;
         // The nodes start only once the command has said that it waits for them.

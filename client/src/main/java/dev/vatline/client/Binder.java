@@ -21,17 +21,17 @@ final class Binder {
     static final int SMALL_ACT_BYTES = 16;
 
     private final Holdings holdings;
-    private final Exports exports;
+    private final ExportedObjects exports;
     private final Leases leases;
-    private final Outbox outbox;
-    private final Intake intake;
+    private final UnsavedRequests outbox;
+    private final WorkQueue intake;
 
     /** The handles of the current draft that the kernel does not have. */
     private final Set<Held> missing = new LinkedHashSet<>();
 
     private int unansweredProbes;
 
-    Binder(Holdings holdings, Exports exports, Leases leases, Outbox outbox, Intake intake) {
+    Binder(Holdings holdings, ExportedObjects exports, Leases leases, UnsavedRequests outbox, WorkQueue intake) {
         this.holdings = holdings;
         this.exports = exports;
         this.leases = leases;
@@ -47,7 +47,7 @@ final class Binder {
         boolean usable = survey(draft);
         boolean bound = !usable || bindUsable(draft);
         if (!usable) {
-            refuse(draft, draft.once == null ? Failures.USES_RELEASED : Failures.USES_RELEASED.asUnknown());
+            refuse(draft, draft.once == null ? ClientFailures.USES_RELEASED : ClientFailures.USES_RELEASED.asUnknown());
             intake.finished(draft.sizeBytes());
         }
         missing.clear();
@@ -110,7 +110,7 @@ final class Binder {
                                 once.key(), once.result().claim.kernelName, Fingerprinter.of(draft, once.result())),
                 draft.trace,
                 bytes,
-                new Outbox.Fate() {
+                new UnsavedRequests.Fate() {
                     @Override
                     public void refused(Outcome.Failure failure) {
                         refuse(draft, failure);

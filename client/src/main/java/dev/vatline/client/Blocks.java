@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
 import dev.vatline.base.Limits;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
 import dev.vatline.wire.Outcome;
@@ -59,7 +59,7 @@ final class Blocks {
         Set<Held> handles = new HashSet<>();
         if (returned != null) {
             for (Object item : returned instanceof Iterable<?> items ? items : List.of(returned)) {
-                Handle handle = item == null ? null : References.handleOf(item);
+                NameHandle handle = item == null ? null : References.handleOf(item);
                 if (handle == null) {
                     throw new IllegalArgumentException(
                             "a block of calls must return a result, a collection of results or null");
@@ -86,7 +86,7 @@ final class Blocks {
     private static void discard(List<Draft.Step> steps) {
         for (Draft.Step step : steps) {
             if (step instanceof Draft.Call call && call.result() != null) {
-                call.result().settle(Failures.BLOCK_THREW);
+                call.result().settle(ClientFailures.BLOCK_THREW);
                 call.result().block = null;
             }
         }
@@ -97,7 +97,7 @@ final class Blocks {
         for (Draft.Step step : draft.steps) {
             if (step instanceof Draft.Call call && call.result() != null && !kept.contains(call.result())) {
                 call.result().released = true;
-                call.result().settle(Failures.NOT_KEPT);
+                call.result().settle(ClientFailures.NOT_KEPT);
             }
         }
         Outcome.Failure refusal = scope.submit(draft);

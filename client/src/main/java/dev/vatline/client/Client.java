@@ -38,17 +38,17 @@ import org.jspecify.annotations.Nullable;
  * no call is lost, repeated or reordered. When too much is waiting to be saved, a call blocks until there is room.
  */
 public final class Client implements Directory, AutoCloseable {
-    private final Session session;
+    private final Incarnation session;
     private final Lifecycle lifecycle;
-    private final Waits waits;
+    private final ProgramWaits waits;
     private final Blocks blocks;
     private final Offers offers;
     private final HostDirectory directory;
 
     private Client(ClientOptions options, Environment environment) {
-        session = new Session(options, environment);
+        session = new Incarnation(options, environment);
         lifecycle = new Lifecycle(options, environment, session);
-        waits = new Waits(session, environment);
+        waits = new ProgramWaits(session, environment);
         blocks = new Blocks(session.scope);
         offers = new Offers(session, waits);
         directory = new HostDirectory(session.scope, 0, "");

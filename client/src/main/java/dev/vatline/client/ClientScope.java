@@ -2,7 +2,7 @@ package dev.vatline.client;
 
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns what the program does to its references into work for the loop. Any thread can use it. */
 final class ClientScope implements Scope {
-    final Intake intake;
+    final WorkQueue intake;
     final Holdings holdings;
-    final Exports exports;
+    final ExportedObjects exports;
 
     /** The host of the session's kernel, which is the only one that a client calls. */
     final Held host;
@@ -26,11 +26,11 @@ final class ClientScope implements Scope {
     @SuppressWarnings("ThreadLocalUsage") // A thread can be in a block of one client while it calls another.
     private final ThreadLocal<Caller> callers = ThreadLocal.withInitial(Caller::new);
 
-    ClientScope(Intake intake, Environment.Threads threads, RandomGenerator random) {
+    ClientScope(WorkQueue intake, Environment.Threads threads, RandomGenerator random) {
         this.intake = intake;
         this.threads = threads;
         holdings = new Holdings(this, threads.collects(), random);
-        exports = new Exports(holdings);
+        exports = new ExportedObjects(holdings);
         host = holdings.make(Names.Kind.OBJECT);
     }
 
@@ -39,32 +39,32 @@ final class ClientScope implements Scope {
     }
 
     @Override
-    public Handle handle(long name) {
+    public NameHandle handle(long name) {
         Held held = Names.isHost(name) ? host : holdings.find(name);
         if (held == null) {
             held = caller().mentioned(name);
         }
         if (held == null) {
-            Export own = exports.named(name);
+            ExportedObject own = exports.named(name);
             held = own == null ? null : own.handle();
         }
         if (held == null) {
             held = holdings.make(name, null);
             held.released = true;
-            held.settle(Failures.RELEASED_UNSETTLED);
+            held.settle(ClientFailures.RELEASED_UNSETTLED);
         }
         return held;
     }
 
     @Override
-    public long mention(Handle handle) {
+    public long mention(NameHandle handle) {
         Caller caller = caller();
         caller.mention(usable(handle, caller));
         return handle.name();
     }
 
     @Override
-    public Handle call(Handle target, Value message) {
+    public NameHandle call(NameHandle target, Value message) {
         Held result = holdings.make(Names.Kind.PROMISE);
         result.shared = false;
         var _ = send(target, message, result);
@@ -72,7 +72,7 @@ final class ClientScope implements Scope {
     }
 
     @Override
-    public void tell(Handle target, Value message) {
+    public void tell(NameHandle target, Value message) {
         Outcome.Failure refusal = send(target, message, null);
         if (refusal != null) {
             throw Outcomes.toFailure(refusal);
@@ -80,7 +80,7 @@ final class ClientScope implements Scope {
     }
 
     @Override
-    public @Nullable Outcome outcome(Handle promise) {
+    public @Nullable Outcome outcome(NameHandle promise) {
         Held held = own(promise);
         Outcome outcome = held.outcome();
         if (!(outcome instanceof Outcome.Failure failure)) {
@@ -93,7 +93,7 @@ final class ClientScope implements Scope {
     }
 
     @Override
-    public void resolve(Handle resolver, Outcome outcome) {
+    public void resolve(NameHandle resolver, Outcome outcome) {
         Caller caller = caller();
         var step = new Draft.Resolve(usable(resolver, caller), outcome, caller.takeMentions(outcome.references()));
         if (caller.block == null) {
@@ -104,20 +104,21 @@ final class ClientScope implements Scope {
     }
 
     @Override
-    public Handle broken(Outcome.Failure failure) {
+    public NameHandle broken(Outcome.Failure failure) {
         Held promise = holdings.make(Names.Kind.PROMISE);
         promise.settle(failure);
         return promise;
     }
 
     @Override
-    public Handle export(Remote object) {
-        Export known = exports.find(object);
-        Export.Target target = known == null ? null : known.target;
-        return export(target == null ? new Export.Target(object, RemoteType.exportedBy(object.getClass())) : target);
+    public NameHandle export(Remote object) {
+        ExportedObject known = exports.find(object);
+        ExportedObject.Target target = known == null ? null : known.target;
+        return export(
+                target == null ? new ExportedObject.Target(object, RemoteType.exportedBy(object.getClass())) : target);
     }
 
-    Held export(Export.Target target) {
+    Held export(ExportedObject.Target target) {
         Held held = exports.export(target);
         // Once the kernel has it, the kernel says when it is garbage, even if the program never passes it.
         submit(new Draft(caller()).add(new Draft.Offer(held, null)));
@@ -126,24 +127,24 @@ final class ClientScope implements Scope {
 
     @Override
     public boolean isExportedAs(Object object, long name) {
-        Export export = exports.find(object);
+        ExportedObject export = exports.find(object);
         return export != null && export.name == name;
     }
 
     /** The call has returned, so it must not look like one that was refused or undone. */
     @Override
     public RuntimeException unreadable(RuntimeException cause) {
-        return Outcomes.toFailure(Failures.unknown(
+        return Outcomes.toFailure(ClientFailures.unknown(
                 "UnreadableResult",
                 "the call returned, but this client cannot read its result: " + cause.getMessage()));
     }
 
     @Override
     public String origin() {
-        return Failures.ORIGIN;
+        return ClientFailures.ORIGIN;
     }
 
-    Held own(Handle handle) {
+    Held own(NameHandle handle) {
         if (handle instanceof Held held && equals(held.scope())) {
             return held;
         }
@@ -168,7 +169,7 @@ final class ClientScope implements Scope {
         return closed.asNotRun();
     }
 
-    private Outcome.@Nullable Failure send(Handle target, Value message, @Nullable Held result) {
+    private Outcome.@Nullable Failure send(NameHandle target, Value message, @Nullable Held result) {
         Caller caller = caller();
         var step = new Draft.Call(usable(target, caller), message, caller.takeMentions(message.references()), result);
         if (caller.block == null) {
@@ -182,7 +183,7 @@ final class ClientScope implements Scope {
         return null;
     }
 
-    Held usable(Handle handle, Caller caller) {
+    Held usable(NameHandle handle, Caller caller) {
         Held held = own(handle);
         Draft block = held.block;
         if (block != null && block != caller.block) {
@@ -190,7 +191,7 @@ final class ClientScope implements Scope {
         }
         if (held.released) {
             throw new IllegalStateException(
-                    held.isUnkept() ? Failures.NOT_KEPT.message() : "this reference has been released");
+                    held.isUnkept() ? ClientFailures.NOT_KEPT.message() : "this reference has been released");
         }
         return held;
     }

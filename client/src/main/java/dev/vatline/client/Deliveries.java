@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Deliveries {
 
-    private record Call(Event.Deliver event, @Nullable Export export, List<Held> arguments) {}
+    private record Call(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments) {}
 
     private final ClientScope scope;
     private final Executor executor;
 
     /** Calls on objects of an earlier process, which this one has not published yet. */
-    private final Map<Export, List<Call>> unclaimed = new HashMap<>();
+    private final Map<ExportedObject, List<Call>> unclaimed = new HashMap<>();
 
     private boolean stopped;
     private CompletableFuture<Void> running = CompletableFuture.completedFuture(null);
@@ -33,7 +33,7 @@ final class Deliveries {
         this.executor = executor;
     }
 
-    synchronized void accept(Event.Deliver event, @Nullable Export export, List<Held> arguments) {
+    synchronized void accept(Event.Deliver event, @Nullable ExportedObject export, List<Held> arguments) {
         if (stopped) {
             return;
         }
@@ -47,7 +47,7 @@ final class Deliveries {
     }
 
     /** Starts the calls that were waiting for this object to be published. */
-    synchronized void claim(Export export) {
+    synchronized void claim(ExportedObject export) {
         List<Call> calls = unclaimed.remove(export);
         if (calls != null && !stopped) {
             calls.forEach(call -> executor.execute(() -> run(call)));
@@ -72,7 +72,7 @@ final class Deliveries {
         Long outer = caller.call;
         caller.call = call.event.call();
         try {
-            Export.Target target = call.export == null ? null : call.export.target;
+            ExportedObject.Target target = call.export == null ? null : call.export.target;
             if (target != null && target.object() instanceof Relay.Guest guest) {
                 guest.called(call.event.message(), outcome -> {
                     answer(caller, call.event.call(), outcome);
@@ -84,7 +84,7 @@ final class Deliveries {
                     caller,
                     call.event.call(),
                     target == null
-                            ? Failures.EXPORTER_ENDED
+                            ? ClientFailures.EXPORTER_ENDED
                             : target.type().dispatch(target.object(), call.event.message(), scope));
         } finally {
             caller.call = outer;

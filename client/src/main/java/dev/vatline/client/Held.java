@@ -1,7 +1,7 @@
 package dev.vatline.client;
 
 import dev.vatline.base.Names;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Scope;
 import dev.vatline.wire.Outcome;
 import java.lang.ref.ReferenceQueue;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <p>What the client makes has an <em>alias</em> for a name, so that any thread can make it without waiting for a
  * lease or for another thread. The loop <em>binds</em> it to the kernel's name when it numbers the request.
  */
-final class Held implements Handle {
+final class Held implements NameHandle {
     /** What the kernel must hear of a call's result, so that a failure reaches either the program or the operator. */
     enum Look {
         /** It has succeeded or has been used, or it is no result. */
@@ -62,7 +62,7 @@ final class Held implements Handle {
     }
 
     final Claim claim;
-    final @Nullable Export export;
+    final @Nullable ExportedObject export;
 
     /** Whether anyone else can know its name, or a promise that it resolved through. A result that is not shared leaves the kernel as soon as it settles. */
     boolean shared = true;
@@ -91,7 +91,7 @@ final class Held implements Handle {
     private volatile @Nullable Outcome outcome;
     private @Nullable CompletableFuture<Void> settled;
 
-    Held(Scope scope, long name, @Nullable Export export, @Nullable ReferenceQueue<Held> unreachable) {
+    Held(Scope scope, long name, @Nullable ExportedObject export, @Nullable ReferenceQueue<Held> unreachable) {
         this.scope = scope;
         this.name = name;
         this.export = export;
@@ -121,7 +121,7 @@ final class Held implements Handle {
 
     /** Whether it is a result that its block of calls did not return. */
     boolean isUnkept() {
-        return released && Failures.NOT_KEPT.equals(outcome);
+        return released && ClientFailures.NOT_KEPT.equals(outcome);
     }
 
     @Nullable

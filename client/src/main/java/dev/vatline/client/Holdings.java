@@ -60,7 +60,7 @@ final class Holdings {
         return make(alias(kind), null);
     }
 
-    Held make(long name, @Nullable Export export) {
+    Held make(long name, @Nullable ExportedObject export) {
         return new Held(scope, name, export, unreachable);
     }
 
@@ -217,7 +217,7 @@ final class Holdings {
         held.released = true;
         held.claim.givenUp = true;
         retire(held.claim);
-        held.settle(Failures.RELEASED_UNSETTLED);
+        held.settle(ClientFailures.RELEASED_UNSETTLED);
         return held.inside;
     }
 }

@@ -11,7 +11,7 @@ import java.util.List;
  */
 final class Inbox {
     private final Holdings holdings;
-    private final Exports exports;
+    private final ExportedObjects exports;
     private final Deliveries deliveries;
     private final Previews previews;
     private final IgnoredFailures ignored;
@@ -19,7 +19,12 @@ final class Inbox {
     private final List<Event> first = new ArrayList<>(1);
     private int awaited;
 
-    Inbox(Holdings holdings, Exports exports, Deliveries deliveries, Previews previews, IgnoredFailures ignored) {
+    Inbox(
+            Holdings holdings,
+            ExportedObjects exports,
+            Deliveries deliveries,
+            Previews previews,
+            IgnoredFailures ignored) {
         this.previews = previews;
         this.holdings = holdings;
         this.exports = exports;
@@ -68,7 +73,7 @@ final class Inbox {
         } else if (event instanceof Event.Deliver deliver) {
             List<Held> inside = acquire(deliver.message().references());
             settleFollowing(surplus);
-            Export export = exports.named(deliver.object());
+            ExportedObject export = exports.named(deliver.object());
             deliveries.accept(deliver, export, inside);
             if (export == null) {
                 // No program will see these, and someone may be waiting for a resolver among them to be dropped.
@@ -136,7 +141,7 @@ final class Inbox {
         for (long name : names) {
             Held held = holdings.find(name);
             if (held == null || held.released) {
-                Export own = exports.named(name);
+                ExportedObject own = exports.named(name);
                 held = own == null ? holdings.make(name, null) : own.handleOrNew(holdings);
                 holdings.bind(held, name, 0, 0);
             }

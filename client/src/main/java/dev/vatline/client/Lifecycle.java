@@ -20,15 +20,15 @@ final class Lifecycle {
 
     private final ClientOptions options;
     private final Environment environment;
-    private final Session session;
+    private final Incarnation session;
 
     /** A short session that asks the directory which kernel has a lasting one. */
-    private volatile @Nullable Session scout;
+    private volatile @Nullable Incarnation scout;
 
     /** Completes when both sessions have ended. */
     private final CompletableFuture<Void> gone = new CompletableFuture<>();
 
-    Lifecycle(ClientOptions options, Environment environment, Session session) {
+    Lifecycle(ClientOptions options, Environment environment, Incarnation session) {
         this.options = options;
         this.environment = environment;
         this.session = session;
@@ -36,13 +36,13 @@ final class Lifecycle {
 
     void start() {
         var _ = session.ended.thenAccept(reason -> {
-            Session unfinished = scout;
+            Incarnation unfinished = scout;
             if (unfinished == null) {
                 gone.complete(null);
                 return;
             }
             var _ = unfinished.ended.thenRun(() -> gone.complete(null));
-            if (reason.equals(Failures.CLOSED)) {
+            if (reason.equals(ClientFailures.CLOSED)) {
                 unfinished.onLoop(unfinished::leave);
             } else {
                 unfinished.end(reason);
@@ -56,9 +56,9 @@ final class Lifecycle {
     /** Ends the session unless it starts in time. */
     void limitStart() {
         session.onLoop(() -> {
-            var timer = environment.loop().schedule(Waits.nanos(options.patience()), () -> {
+            var timer = environment.loop().schedule(ProgramWaits.nanos(options.patience()), () -> {
                 String trouble = Objects.requireNonNullElse(scout, session).line.trouble();
-                session.end(Failures.notRun("Unreachable", "no session after " + patience() + "; " + trouble));
+                session.end(ClientFailures.notRun("Unreachable", "no session after " + patience() + "; " + trouble));
             });
             var _ = session.ready.thenRun(timer::cancel);
         });
@@ -74,9 +74,9 @@ final class Lifecycle {
         environment.threads().block(gone);
         if (!endedBefore && session.lostWork()) {
             Outcome.Failure reason = session.ended.join();
-            throw Outcomes.toFailure(Failures.unknown(
+            throw Outcomes.toFailure(ClientFailures.unknown(
                     "NotSaved",
-                    reason.equals(Failures.CLOSED)
+                    reason.equals(ClientFailures.CLOSED)
                             ? "some sends were still not saved after " + patience() + "; " + session.line.trouble()
                             : "some sends may not have been saved: " + reason.message()));
         }
@@ -84,12 +84,12 @@ final class Lifecycle {
 
     void abort() {
         var _ = session.deliveries.stop();
-        session.scope.intake.close(Failures.CLOSED);
+        session.scope.intake.close(ClientFailures.CLOSED);
         session.onLoop(this::giveUp);
     }
 
     void giveUpLater() {
-        Loop.Timer timer = environment.loop().schedule(Waits.nanos(options.patience()), () -> {
+        Loop.Timer timer = environment.loop().schedule(ProgramWaits.nanos(options.patience()), () -> {
             LOG.warn("No kernel confirmed the close within {}, so the session stays until it expires", patience());
             giveUp();
         });
@@ -97,16 +97,16 @@ final class Lifecycle {
     }
 
     private void giveUp() {
-        Session unfinished = scout;
+        Incarnation unfinished = scout;
         if (unfinished != null) {
-            unfinished.end(Failures.CLOSED);
+            unfinished.end(ClientFailures.CLOSED);
         }
-        session.end(Failures.CLOSED);
+        session.end(ClientFailures.CLOSED);
     }
 
     /** A lasting session stays in the kernel where it was first opened, whichever region its next process is in. */
     private void findSession(String name) {
-        Session asking = new Session(options.named(null), environment);
+        Incarnation asking = new Incarnation(options.named(null), environment);
         scout = asking;
         var _ = asking.ended.thenRun(() -> scout = asking.equals(scout) ? null : scout);
         asking.start();
@@ -114,8 +114,9 @@ final class Lifecycle {
         Held answer = asking.scope.own(Objects.requireNonNull(References.handleOf(kernel)));
         var _ = answer.whenSettled()
                 .thenRun(() -> session.onLoop(() -> {
-                    asking.onLoop(asking::leave);
+                    // Read the failure before the asking session ends, or it would be listed as unobserved.
                     Failure failure = kernel.failure().orElse(null);
+                    asking.onLoop(asking::leave);
                     if (failure != null && failure.type().equals("Abandoned")) {
                         // The name's shard is on its way to another kernel.
                         environment.loop().schedule(CLAIM_AGAIN_NANOS, () -> {
@@ -126,7 +127,9 @@ final class Lifecycle {
                         return;
                     }
                     if (failure != null) {
-                        session.end(Failures.notRun(failure.type(), failure.message()));
+                        // Ending the session would cut the scout off before it has left.
+                        var _ = asking.ended.thenRun(() -> session.onLoop(
+                                () -> session.end(ClientFailures.notRun(failure.type(), failure.message()))));
                         return;
                     }
                     session.route.learn(asking.route.map());

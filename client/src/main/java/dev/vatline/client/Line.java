@@ -1,5 +1,6 @@
 package dev.vatline.client;
 
+import dev.vatline.base.Limits;
 import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Backoff;
@@ -9,6 +10,7 @@ import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.ToNode;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
+import dev.vatline.wire.session.ToClientReader;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,7 +44,7 @@ final class Line implements Connection.Listener {
 
     private final Environment environment;
     private final ClientOptions options;
-    private final Route route;
+    private final KernelChoice route;
     private final Owner owner;
     private final Pulse pulse = new Pulse();
 
@@ -50,6 +52,7 @@ final class Line implements Connection.Listener {
     private final Set<Address> untrusted = new HashSet<>();
 
     private @Nullable Connection connection;
+    private ToClientReader reader = new ToClientReader();
     private Loop.@Nullable Timer retry;
     private Address address;
     private @Nullable Address suspect;
@@ -60,7 +63,7 @@ final class Line implements Connection.Listener {
     private long troubledSinceNanos;
     private volatile String trouble = "no node has answered";
 
-    Line(Environment environment, ClientOptions options, Route route, Owner owner) {
+    Line(Environment environment, ClientOptions options, KernelChoice route, Owner owner) {
         this.environment = environment;
         this.options = options;
         this.route = route;
@@ -76,6 +79,7 @@ final class Line implements Connection.Listener {
         owner.dialling();
         Connection dialled = environment.dialer().dial(address, environment.loop(), this);
         connection = dialled;
+        reader = new ToClientReader();
         dialled.send(new ToNode.Hello(ToNode.VERSION, route.cluster(), options.token(), route.mapVersion()).encode());
     }
 
@@ -119,7 +123,7 @@ final class Line implements Connection.Listener {
     }
 
     void send(List<FromClient> messages) {
-        send(new ToNode.Packet(FromClient.encode(messages)));
+        FromClient.encode(messages, Limits.PART_BYTES).forEach(packet -> send(new ToNode.Packet(packet)));
     }
 
     void progressed() {
@@ -174,7 +178,7 @@ final class Line implements Connection.Listener {
             case FromNode.Packet(byte[] bytes) -> {
                 failures = 0;
                 isServed = true;
-                owner.received(ToClient.decode(bytes));
+                owner.received(reader.read(bytes));
             }
             case FromNode.Welcome welcome -> {
                 route.learn(welcome.map());
@@ -203,7 +207,7 @@ final class Line implements Connection.Listener {
 
     private void welcomed(int node) {
         pulse.welcomed();
-        if (route.kernel() == Route.NO_KERNEL) {
+        if (route.kernel() == KernelChoice.NO_KERNEL) {
             String mistake = route.choose(node);
             if (mistake != null) {
                 owner.rejected(mistake);

@@ -5,7 +5,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.RemoteType;
 import java.util.Objects;
@@ -16,18 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the objects and promises that a client offers to the cluster, and lets go of what it holds. */
 final class Offers {
-    private final Session session;
+    private final Incarnation session;
     private final ClientScope scope;
-    private final Waits waits;
+    private final ProgramWaits waits;
 
-    Offers(Session session, Waits waits) {
+    Offers(Incarnation session, ProgramWaits waits) {
         this.session = session;
         this.scope = session.scope;
         this.waits = waits;
     }
 
     <R extends Remote> R export(Class<R> type, R object) {
-        Handle known = References.handleOf(object);
+        NameHandle known = References.handleOf(object);
         return References.proxy(known == null ? scope.export(target(type, object)) : scope.own(known), type);
     }
 
@@ -36,7 +36,7 @@ final class Offers {
             throw new IllegalArgumentException("publish takes an object of this process, not a reference");
         }
         waits.block(session.ready);
-        Export export = scope.exports.publish(label, target(type, object));
+        ExportedObject export = scope.exports.publish(label, target(type, object));
         Held held = export.handleOrNew(scope.holdings);
         if (!export.isInherited()) {
             scope.submit(new Draft(scope.caller()).add(new Draft.Offer(held, label)));
@@ -80,7 +80,7 @@ final class Offers {
 
     Promise<Void> room(Remote reference) {
         waits.refuseInBlock("room");
-        Handle handle = References.handleOf(reference);
+        NameHandle handle = References.handleOf(reference);
         if (handle == null) {
             return Promise.done();
         }
@@ -93,9 +93,9 @@ final class Offers {
 
     void release(Object reference) {
         waits.refuseInBlock("release");
-        Handle handle = References.handleOf(reference);
+        NameHandle handle = References.handleOf(reference);
         if (handle == null) {
-            Export own = scope.exports.find(reference);
+            ExportedObject own = scope.exports.find(reference);
             handle = own == null ? null : own.handle();
         }
         if (handle == null) {
@@ -112,10 +112,10 @@ final class Offers {
         return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
     }
 
-    private static Export.Target target(Class<? extends Remote> type, Remote object) {
+    private static ExportedObject.Target target(Class<? extends Remote> type, Remote object) {
         if (!type.isInterface()) {
             throw new IllegalArgumentException(type.getName() + " is not an interface");
         }
-        return new Export.Target(object, RemoteType.of(type));
+        return new ExportedObject.Target(object, RemoteType.of(type));
     }
 }

@@ -42,7 +42,8 @@ final class RealThreads implements Environment.Threads {
                 ? new NettyNetwork(tls)
                 : new NettyNetwork(
                         tls,
-                        new Injection(conditions, Failures.ORIGIN, Objects.requireNonNullElse(options.region(), "")));
+                        new Injection(
+                                conditions, ClientFailures.ORIGIN, Objects.requireNonNullElse(options.region(), "")));
         NettyLoop loop = NettyLoop.start("vatline-client");
         return new Environment(loop, dialer, new SecureRandom(), new RealThreads(loop));
     }
@@ -66,7 +67,8 @@ final class RealThreads implements Environment.Threads {
             // The caller reads the failure from the future.
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-            throw Outcomes.toFailure(Failures.unknown("Interrupted", "the thread was interrupted while it waited"));
+            throw Outcomes.toFailure(
+                    ClientFailures.unknown("Interrupted", "the thread was interrupted while it waited"));
         }
     }
 

@@ -4,7 +4,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Remote;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
@@ -35,7 +35,7 @@ public final class Relay {
     }
 
     private final Loop loop;
-    private final Session session;
+    private final Incarnation session;
     private final Lifecycle lifecycle;
     private final HostDirectory directory;
 
@@ -43,7 +43,7 @@ public final class Relay {
     public Relay(ClientOptions options, Loop loop, Dialer dialer, RandomGenerator random) {
         var environment = new Environment(loop, dialer, random, new LoopThreads(loop, _ -> {}));
         this.loop = loop;
-        session = new Session(options, environment);
+        session = new Incarnation(options, environment);
         lifecycle = new Lifecycle(options, environment, session);
         directory = new HostDirectory(session.scope, 0, "");
         lifecycle.start();
@@ -84,26 +84,26 @@ public final class Relay {
     }
 
     /** It comes with one copy. */
-    public Handle export(Guest guest) {
-        return session.scope.export(new Export.Target(guest, RemoteType.of(Remote.class)));
+    public NameHandle export(Guest guest) {
+        return session.scope.export(new ExportedObject.Target(guest, RemoteType.of(Remote.class)));
     }
 
-    public void keep(Handle handle) {
+    public void keep(NameHandle handle) {
         session.scope.own(handle).claim.borrowed++;
     }
 
     /** Gives back one copy. Calls that were sent still run. */
-    public void drop(Handle handle) {
+    public void drop(NameHandle handle) {
         session.scope.intake.submit(new Work.Drop(session.scope.own(handle)));
     }
 
     /** Runs a task on the loop once a promise has settled. Tasks run in the order in which their promises did. */
-    public void whenSettled(Handle promise, Runnable task) {
+    public void whenSettled(NameHandle promise, Runnable task) {
         later(session.scope.own(promise).whenSettled(), task);
     }
 
     /** A promise's outcome. Unlike asking the {@link #scope}, this does not count as a look at its failure. */
-    public @Nullable Outcome peek(Handle promise) {
+    public @Nullable Outcome peek(NameHandle promise) {
         return session.scope.own(promise).outcome();
     }
 

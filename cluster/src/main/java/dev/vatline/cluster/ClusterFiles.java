@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,7 @@ import java.util.stream.Collectors;
  * A local cluster's folder. It is all that there is to know about the cluster, so any process can take it up.
  *
  * <pre>
- * shape  conditions  java.options  authority.pem  authority.key  token  origin
+ * shape  conditions  java.options  authority.pem  authority.key  token  origin  ports/PORT
  * nodes/NAME/{node.toml, web, NAME.pem, NAME.key, pid, node.log, data/}
  * </pre>
  */
@@ -105,14 +104,11 @@ record ClusterFiles(Path folder) {
     /** Writes all that may differ from one start of the cluster to the next. */
     void configure(ClusterPlan plan, Map<Address, Party> nodes) throws IOException {
         String founding = founding(plan, nodes);
-        Iterator<Address> spare = Ports.free(2 * nodes.size()).stream()
-                .filter(address -> !nodes.containsKey(address))
-                .iterator();
+        for (Address address : nodes.keySet()) {
+            reserve(address);
+        }
         for (Party node : nodes.values()) {
-            Path web = node(node.name()).resolve("web");
-            if (!Files.exists(web)) {
-                Files.writeString(web, spare.next() + "\n");
-            }
+            reserveWebPort(node.name());
             Path config = config(node.name());
             if (Files.exists(config)) {
                 setPrograms(plan, config);
@@ -130,7 +126,8 @@ record ClusterFiles(Path folder) {
     void addNode(Party node, Address address, String founder) {
         Authority.open(folder).issue(node.name(), List.of("localhost", Ports.HOST), node(node.name()), Instant.now());
         try {
-            Files.writeString(node(node.name()).resolve("web"), Ports.free(1).getFirst() + "\n");
+            reserve(address);
+            reserveWebPort(node.name());
             String copy = Files.readString(config(founder))
                     .replaceFirst(
                             "name = .*",
@@ -161,6 +158,18 @@ record ClusterFiles(Path folder) {
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private void reserveWebPort(String name) throws IOException {
+        Path web = node(name).resolve("web");
+        if (!Files.exists(web)) {
+            Files.writeString(web, Ports.free(1).getFirst() + "\n");
+        }
+        reserve(webAddress(name));
+    }
+
+    private void reserve(Address address) throws IOException {
+        Ports.reserve(address, folder.resolve("ports"));
     }
 
     /** The rest of the file is its user's to edit. */

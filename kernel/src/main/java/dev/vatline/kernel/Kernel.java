@@ -35,6 +35,9 @@ public interface Kernel {
      */
     void receive(int peer, byte[] packet);
 
+    /** As {@link #receive}, for a packet that its sender may yet lose. Nothing in it is previewed. */
+    void receiveEarly(int peer, byte[] packet);
+
     /** Says that packets to a peer may have been lost, so that they go again without waiting for a timeout. */
     void routeChanged(int peer);
 
@@ -90,6 +93,22 @@ public interface Kernel {
      */
     void askToMove(long vat, int kernel);
 
+    /** Asks the directory to move a few more of this kernel's vats to some of these kernels, since it is to be retired. */
+    void askToEmpty(List<Integer> targets);
+
+    /**
+     * Gives all that this kernel has to its heir, as soon as it has no vats. It is safe to repeat, and cannot be undone.
+     *
+     * @param kernels every kernel that has not been abandoned or retired. None may be added, or merged, until this is done.
+     */
+    void mergeInto(int heir, List<Integer> kernels);
+
+    /** How far this kernel's merge has got. That state may not have committed yet. */
+    MergeProgress mergeProgress();
+
+    /** Says that another kernel has stopped for good, and whether its merge was {@link MergeProgress#DONE_WITH_STRANDED}. */
+    void retired(int kernel, int heir, boolean hasStranded);
+
     /** The moves of vats, from here or to here, that this kernel has not finished with. */
     List<VatMove> moves();
 
@@ -111,11 +130,20 @@ public interface Kernel {
     /** Forgets a failure. Returns false if there is none. */
     boolean dismiss(long failure);
 
+    /** Adds to the audit log. It commits with the change that has just been made. */
+    void audit(String who, String action, String subject, String detail);
+
     /** Reads one page of the rows as they were last sealed. It changes nothing, and its work is bounded. */
     Page examine(Query query);
 
     /** Breaks a promise for all its holders alike. Returns false if the row that was named does not decide it. */
     boolean breakPromise(Breakage order);
+
+    /** Whether this is the last order to break a promise that it carried out. An order is repeated when its answer is lost. */
+    boolean hasJustBroken(Breakage order);
+
+    /** Empties objects that a consistent cut has shown to be unreachable. Returns how many of the first it has finished with. */
+    int collect(long[] objects);
 
     /** Never again hears a kernel or sends to it. What waits for that kernel goes on waiting until it is repaired.
      *

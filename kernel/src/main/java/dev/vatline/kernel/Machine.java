@@ -6,6 +6,8 @@ import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Examination;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.host.Hosting;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Repair;
@@ -18,7 +20,6 @@ import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Programs;
 import dev.vatline.kernel.turn.Unobserved;
-import dev.vatline.kernel.vat.Hosting;
 import dev.vatline.wire.session.Principal;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +54,7 @@ final class Machine implements Kernel {
 
     Machine(int id, Rows rows, Programs programs, Settings settings) {
         this.settings = settings;
-        store = new Store(id, rows, settings.rowsInMemory(), settings.blobBytes());
+        store = new Store(id, rows, settings.rowsInMemory(), settings.blobBytes(), settings.chunkBytes());
         agenda = new Agenda(store);
         alarms = new Alarms(store);
         hosting = new Hosting(store, settings, agenda, alarms, programs);
@@ -77,6 +78,7 @@ final class Machine implements Kernel {
         if (!hasStarted) {
             hasStarted = true;
             protocol.links.resume();
+            hosting.heldTurns.resume();
             // Programs on the class path are upgraded by restarting their nodes.
             hosting.parking.parkedTurns.retryAll("");
             if (Restored.take(store)) {
@@ -88,11 +90,20 @@ final class Machine implements Kernel {
 
     @Override
     public void receive(int peer, byte[] packet) {
+        take(peer, packet, true);
+    }
+
+    @Override
+    public void receiveEarly(int peer, byte[] packet) {
+        take(peer, packet, false);
+    }
+
+    private void take(int peer, byte[] packet, boolean isFinal) {
         long startNanos = pressure.nanos();
         store.noteBytes(packet.length);
         // No vat has serial number zero.
         agenda.workFor(Names.of(Math.floorMod(peer, Names.MAX_KERNELS), 0, Names.Kind.RECORD));
-        protocol.router.receive(peer, packet);
+        protocol.router.receive(peer, packet, isFinal);
         workNanos += pressure.nanos() - startNanos;
     }
 
@@ -124,36 +135,37 @@ final class Machine implements Kernel {
     @Override
     public boolean work(int budget) {
         long startNanos = pressure.nanos();
-        for (int rung = 0; rung < STEP_ALARMS && alarms.dueMillis() <= store.timeMillis(); rung++) {
+        for (int rung = 0; rung < STEP_ALARMS && alarmMillis() <= store.timeMillis(); rung++) {
+            long deadlineMillis = alarmMillis();
             Alarms.Alarm alarm = alarms.takeFirst();
             agenda.workFor(alarm.vat());
-            hosting.scheduler.ring(alarm, new Slice(store, pressure));
+            if (!hosting.inheriting.holdsBack(deadlineMillis, alarm)) {
+                hosting.scheduler.ring(alarm, new Slice(store, pressure));
+            }
             protocol.router.endStep();
         }
         for (int steps = 0; steps < budget && !store.isBatchFull(); ) {
-            Agenda.Task task = agenda.take(pressure.admitsHeavyWork());
-            if (task == null) {
-                break;
-            }
-            Slice slice = new Slice(store, pressure);
-            steps += run(task, budget - steps, slice);
-            pressure.didHeavyWork(agenda.finish(slice));
-            if (pressure.isLate()) {
+            int taken = writeHeldPart() + runTask(budget - steps);
+            steps += taken;
+            if (taken == 0 || pressure.isLate()) {
                 break;
             }
         }
         workNanos += pressure.nanos() - startNanos;
-        return agenda.hasTask(pressure.admitsHeavyWork()) || alarms.dueMillis() <= store.timeMillis();
+        boolean admitsHeavyWork = pressure.admitsHeavyWork();
+        return agenda.hasTask(admitsHeavyWork)
+                || (admitsHeavyWork && hosting.heldTurns.isWriting())
+                || alarmMillis() <= store.timeMillis();
     }
 
     @Override
     public long millisUntilDue() {
-        if (agenda.size() > 0 || shouldSeal()) {
+        if (agenda.size() > 0 || hosting.heldTurns.isWriting() || shouldSeal()) {
             return 0;
         }
         long sealMillis = sealMillis();
         long untilSeal = sealMillis == NEVER ? NEVER : sealMillis - steadyMillis;
-        long alarmMillis = Math.min(alarms.dueMillis(), hosting.clients.dueMillis());
+        long alarmMillis = Math.min(alarmMillis(), hosting.clients.dueMillis());
         long untilAlarm = alarmMillis == NEVER ? NEVER : alarmMillis - store.timeMillis();
         return Math.max(0, Math.min(untilSeal, untilAlarm));
     }
@@ -178,6 +190,7 @@ final class Machine implements Kernel {
     public List<Output> seal() {
         long startNanos = pressure.nanos();
         List<Output> outputs = new ArrayList<>();
+        hosting.retiring.seal(steadyMillis);
         hosting.moving.seal(pressure);
         protocol.links.seal(outputs);
         hosting.clients.seal(outputs, pressure);
@@ -204,7 +217,7 @@ final class Machine implements Kernel {
     public BusyShare takeBusyShare() {
         long nowNanos = pressure.nanos();
         double nanos = (double) Math.max(1, nowNanos - workSinceNanos);
-        BusyShare share = new BusyShare(workNanos / nanos, hosting.meters.takeNanos() / nanos);
+        BusyShare share = hosting.meters.takeShare(workNanos, nanos);
         workNanos = 0;
         workSinceNanos = nowNanos;
         return share;
@@ -215,7 +228,11 @@ final class Machine implements Kernel {
         CLists.Sizes entries = protocol.clists.sizes();
         long sessions = store.size(Space.SESSIONS);
         return new Census(
-                store.size(Space.VATS) - sessions - 1,
+                Math.max(
+                        0,
+                        store.size(Space.VATS)
+                                - sessions
+                                - protocol.successors.here().count()),
                 sessions,
                 store.size(Space.EXPORTS),
                 store.size(Space.PLACES),
@@ -250,7 +267,30 @@ final class Machine implements Kernel {
 
     @Override
     public void askToMove(long vat, int kernel) {
-        hosting.moving.ask(vat, kernel);
+        var _ = hosting.moving.ask(vat, kernel);
+    }
+
+    @Override
+    public void askToEmpty(List<Integer> targets) {
+        if (!protocol.successors.isPassingOn()) {
+            hosting.emptying.askMore(targets, steadyMillis);
+        }
+    }
+
+    @Override
+    public void mergeInto(int heir, List<Integer> kernels) {
+        hosting.retiring.start(heir, kernels);
+        protocol.router.endStep();
+    }
+
+    @Override
+    public MergeProgress mergeProgress() {
+        return hosting.retiring.progress();
+    }
+
+    @Override
+    public void retired(int kernel, int heir, boolean hasStranded) {
+        hosting.inheriting.retired(kernel, heir, hasStranded);
     }
 
     @Override
@@ -275,7 +315,8 @@ final class Machine implements Kernel {
 
     @Override
     public boolean retry(long id) {
-        return hosting.failures.retry(id) || hosting.parking.parkedTurns.retry(id);
+        return (!hosting.retiring.isHandingOver() && hosting.failures.retry(id))
+                || hosting.parking.parkedTurns.retry(id);
     }
 
     @Override
@@ -285,9 +326,14 @@ final class Machine implements Kernel {
 
     @Override
     public boolean dismiss(long failure) {
-        boolean wasThere = hosting.failures.dismiss(failure);
+        boolean wasThere = !hosting.retiring.isHandingOver() && hosting.failures.dismiss(failure);
         protocol.router.endStep();
         return wasThere;
+    }
+
+    @Override
+    public void audit(String who, String action, String subject, String detail) {
+        hosting.audit(List.of(who, action, subject, detail));
     }
 
     @Override
@@ -296,10 +342,22 @@ final class Machine implements Kernel {
     }
 
     @Override
+    public boolean hasJustBroken(Breakage order) {
+        return hosting.breaking.isLast(order);
+    }
+
+    @Override
     public boolean breakPromise(Breakage order) {
-        boolean isBroken = hosting.breaking.apply(order);
+        boolean isBroken = !hosting.retiring.isHandingOver() && hosting.breaking.apply(order);
         protocol.router.endStep();
         return isBroken;
+    }
+
+    @Override
+    public int collect(long[] objects) {
+        int finished = hosting.cycles.empty(objects);
+        protocol.router.endStep();
+        return finished;
     }
 
     @Override
@@ -309,17 +367,41 @@ final class Machine implements Kernel {
 
     @Override
     public boolean repair(Repair.Batch batch) {
-        return protocol.repairing.apply(batch);
+        return (batch.repairs().isEmpty() || !hosting.retiring.isHandingOver()) && protocol.repairing.apply(batch);
+    }
+
+    /** Held turns fill memory, so they go ahead of all other heavy work. Returns how many steps that counts as. */
+    private int writeHeldPart() {
+        if (!hosting.heldTurns.isWriting() || !pressure.admitsHeavyWork()) {
+            return 0;
+        }
+        pressure.didHeavyWork(Costs.nanos(0, hosting.heldTurns.writePart()));
+        return 1;
+    }
+
+    /** Runs the agenda's next task, if there is one. Returns how many steps that counts as. */
+    private int runTask(int budget) {
+        Agenda.Task task = agenda.take(pressure.admitsHeavyWork() && !hosting.heldTurns.isWriting());
+        if (task == null) {
+            return 0;
+        }
+        Slice slice = new Slice(store, pressure);
+        int steps = run(task, budget, slice);
+        pressure.didHeavyWork(agenda.finish(slice));
+        return steps;
     }
 
     /** Returns how many steps the task counts as. */
     private int run(Agenda.Task task, int budget, Slice slice) {
         int steps = 1;
+        if (hosting.retiring.passOn(task)) {
+            return steps;
+        }
         switch (task.kind()) {
             case VAT -> {
                 hosting.lookahead.beforeSlice(task.subject());
                 steps = hosting.scheduler.run(task.subject(), budget, slice);
-                hosting.meters.charge(task.subject(), slice.elapsedNanos());
+                hosting.meters.charge(task.subject(), steps, slice.elapsedNanos());
             }
             case PLACE -> protocol.forwarding.drain(task.subject(), slice);
             case POSITION, SEAM, POSTPONED, RELAY -> protocol.router.release(task);
@@ -331,7 +413,13 @@ final class Machine implements Kernel {
     }
 
     private long sealMillis() {
-        return Math.min(Math.min(lazySealMillis, protocol.links.dueMillis()), hosting.moving.dueMillis());
+        long movesMillis = Math.min(hosting.moving.dueMillis(), hosting.retiring.dueMillis(steadyMillis));
+        return Math.min(Math.min(lazySealMillis, protocol.links.dueMillis()), movesMillis);
+    }
+
+    /** A retiring kernel rings no alarms once it has begun to hand them to its heir. */
+    private long alarmMillis() {
+        return protocol.successors.isPassingOn() ? NEVER : alarms.dueMillis();
     }
 
     private void noteLazyChanges() {

@@ -20,11 +20,11 @@ public final class Recount {
     public static List<String> check(Map<Integer, ? extends Rows> kernels) {
         Tally tally = new Tally();
         List<String> problems = new ArrayList<>();
-        new TreeMap<>(kernels).forEach((id, rows) -> {
+        new TreeMap<>(kernels).forEach((_, rows) -> {
             tally.expectRest(rows);
             tally.read(rows);
-            VatTally.read(id, rows, tally);
-            problems.addAll(VatTally.checkSizes(id, rows, tally));
+            VatTally.read(rows, tally);
+            problems.addAll(VatTally.checkSizes(rows, tally));
         });
         problems.addAll(tally.problems());
         return problems;

@@ -1,6 +1,7 @@
 package dev.vatline.kernel;
 
 import dev.vatline.base.Rows;
+import dev.vatline.kernel.merge.Retiring;
 import dev.vatline.kernel.order.Survey;
 import dev.vatline.kernel.vat.MoveTables;
 import dev.vatline.kernel.vat.VatTally;
@@ -14,10 +15,11 @@ public final class Surveyor {
         survey = new Survey(abandoned);
     }
 
-    /** Returns false if this kernel has not abandoned exactly the same ones, or is in the middle of a move. Nothing that is found may then be used. */
+    /** Returns false if this kernel has not abandoned exactly the same ones, or is in the middle of a move or a merge. Nothing that is found may then be used. */
     public boolean read(int kernel, Rows rows) {
         return !MoveTables.hasVatInTwoKernels(rows)
-                && survey.read(kernel, rows, tally -> VatTally.read(kernel, rows, tally));
+                && !Retiring.isHandingOver(kernel, rows)
+                && survey.read(kernel, rows, tally -> VatTally.read(rows, tally));
     }
 
     public Survey.Findings finish(boolean renews) {

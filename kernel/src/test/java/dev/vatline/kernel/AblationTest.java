@@ -33,7 +33,7 @@ class AblationTest {
     void withoutFencesCallsOvertake() throws Exception {
         assertCaught(
                 Symptom.class,
-                "link.Gate",
+                "stream.Gate",
                 "firstUnpassed",
                 code -> code.lconst_0().lreturn(),
                 "ORDER");
@@ -67,7 +67,7 @@ class AblationTest {
     @Test
     void withoutDuplicateDetectionCallsRunTwice() throws Exception {
         assertCaught(
-                Symptom.class, "link.Links", "isNew", code -> code.iconst_1().ireturn(), "EXACTLY_ONCE");
+                Symptom.class, "stream.Links", "isNew", code -> code.iconst_1().ireturn(), "EXACTLY_ONCE");
     }
 
     @Test

@@ -61,6 +61,28 @@ class CapsTest {
     }
 
     @Test
+    void aSourceTakesItsCountAndItsWaitForRoomAlongWhenItMoves() {
+        script.on("flood", play -> {
+            play.act(new Act.Save(play.self(), value("", play.argument(0))));
+            numbered("m", 30)
+                    .forEach(text -> play.act(new Act.Send(play.argument(0), padded(text, MESSAGE_BYTES), Names.NONE)));
+            long room = play.delivery.fresh(Names.Kind.PROMISE);
+            play.act(new Act.AwaitRoom(play.argument(0), room));
+            play.await(room, value("room"));
+        });
+        client.ask(ann, "flood", later.promise());
+        client.await(script.move(ann, 1, 2));
+        client.ask(ann, "flood", later.promise());
+        client.await(script.move(ann, 2, 1));
+
+        assertThat(script.kernel(1).backlogs(1)).containsExactly(new Backlog("ann", 0, 51_000, true, true));
+        assertThat(script.seen).isEmpty();
+        client.resolve(later, sink);
+        script.settle();
+        assertThat(script.seen).hasSize(51 + 2).endsWith("room", "room");
+    }
+
+    @Test
     void aCutRefusesLaterSendsUntilTheReferenceIsRenewedAndLosesNoSavedOne() {
         script.on("flood", play -> {
             play.act(new Act.Save(play.self(), value("", play.argument(0))));

@@ -9,17 +9,16 @@ import dev.vatline.kernel.examine.Excerpt;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
-import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -105,9 +104,6 @@ class FactsTest {
         assertThat(step).returns(false, Fact.Continuing::awaitsCut).returns(false, Fact.Continuing::hasFailed);
         assertThat(concerning(1, Space.CONTINUATIONS, bob)).hasSize(1);
         assertThat(concerning(1, Space.CONTINUATIONS, ann)).isEmpty();
-        assertThat(edges(1, Space.CONTINUATIONS))
-                .containsExactly(List.of(0L, ann), List.of(0L, promise), List.of(0L, bob));
-        assertThat(edges(1, Space.OBJECT_ROWS)).containsExactlyInAnyOrder(List.of(0L, ann), List.of(ann, bob));
     }
 
     @Test
@@ -125,7 +121,10 @@ class FactsTest {
                 .as("an unseen failure keeps its place")
                 .returns(true, Fact.Holding::hasPlace)
                 .returns("NotCallable: " + Errors.notCallable().message(), Fact.Holding::failure);
-        assertThat(edges(0, Space.ENTRIES)).contains(List.of(boxed, bob), List.of(same, bob), List.of(0L, boxed));
+        for (long promise : List.of(boxed, same)) {
+            Fact.Holding entry = one(0, Range.row(Space.ENTRIES, session, promise), Fact.Holding.class);
+            assertThat(entry.value().references()).containsExactly(bob);
+        }
     }
 
     @Test
@@ -149,9 +148,6 @@ class FactsTest {
                 .isEqualTo(first.index() - 1);
         assertThat(script.kernel(2).census().heldFrames())
                 .isEqualTo(facts(2, Query.of(Range.all(Space.PARKED))).size());
-        assertThat(edges(0, Space.OUTBOXES))
-                .as("the relay, which is not acknowledged yet, its argument, and the first call")
-                .containsExactly(List.of(0L, ann), List.of(0L, bob), List.of(0L, bob));
         assertThat(Recount.check(Map.of(0, script.rig.machines.get(0).rows)))
                 .anyMatch(problem -> problem.startsWith("not at rest"));
     }
@@ -241,16 +237,6 @@ class FactsTest {
 
     private List<Fact> concerning(int kernel, Space space, long name) {
         return facts(kernel, Query.of(Query.Sieve.CONCERNING, name, List.of(Range.all(space))));
-    }
-
-    /** Each is its source, or zero, and then what that keeps alive. */
-    private List<List<Long>> edges(int kernel, Space space) {
-        return facts(kernel, Query.of(Query.Sieve.EDGES, Names.NONE, List.of(Range.all(space)))).stream()
-                .map(Fact.Edge.class::cast)
-                .map(edge -> LongStream.concat(LongStream.of(edge.from()), LongStream.of(edge.to()))
-                        .boxed()
-                        .toList())
-                .toList();
     }
 
     private <F extends Fact> F one(int kernel, Range range, Class<F> type) {

@@ -3,6 +3,7 @@ package dev.vatline.kernel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.flow.FairQueue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -17,10 +18,10 @@ class FairQueueTest {
     void backloggedFlowsGetEqualSharesWhateverTheSizeOfTheirPieces() {
         long[] pieces = {7, 300, 2_500, 40_000};
         long[] got = new long[pieces.length];
-        LongStream.range(0, pieces.length).forEach(queue::wakeBehind);
+        LongStream.range(0, pieces.length).forEach(queue::wake);
 
         for (long total = 0; total < 20_000_000; ) {
-            int flow = (int) queue.next(true);
+            int flow = (int) queue.take(true);
             queue.served(pieces[flow], true);
             got[flow] += pieces[flow];
             total += pieces[flow];
@@ -32,51 +33,76 @@ class FairQueueTest {
     }
 
     @Test
-    void aSteadyLightFlowIsNotTakenForTheHeavyOnesThatTheSameKernelWoke() {
-        long waker = 99;
-        long steady = 0;
-        for (int slice = 0; slice < 100; slice++) {
-            queue.wake(steady, waker);
-            queue.next(true);
-            queue.worked(1, 0, false);
-        }
-        LongStream.rangeClosed(1, 10).forEach(flow -> queue.wake(flow, waker));
-        queue.wake(steady, waker);
+    void aLightFlowGoesAheadOfAHundredThatWokeBeforeItAndAreNew() {
+        serve(0, QUANTUM / 100);
+        LongStream.rangeClosed(1, 100).forEach(queue::wake);
 
-        for (int slice = 0; slice < 2; slice++) {
-            queue.next(true);
-            queue.worked(1, 1 << 20, false);
+        for (int piece = 0; piece < 10; piece++) {
+            assertThat(queue.take(true)).isPositive();
+            queue.served(8 * QUANTUM, false);
+            serve(0, QUANTUM / 100);
+        }
+    }
+
+    @Test
+    void aFlowThatBurstsStaysHeavyThroughSmallPiecesUntilTimeHasPassed() {
+        serve(1, 8 * QUANTUM);
+        LongStream.range(0, 100).forEach(_ -> serve(1, 1));
+
+        queue.wake(1);
+        assertThat(queue.hasFlow(false)).isFalse();
+        assertThat(queue.take(false)).isEqualTo(FairQueue.NONE);
+        serve(1, 1);
+
+        for (int second = 1; second <= 4; second++) {
+            queue.setTime(second * 1_000L);
+            serve(1, 1);
+        }
+        queue.wake(1);
+        assertThat(queue.take(false)).isOne();
+    }
+
+    @Test
+    void aStreamOfNewFlowsCannotStarveAHeavyOne() {
+        serve(0, 8 * QUANTUM);
+        queue.wake(0);
+
+        long id = 1;
+        for (queue.wake(id); queue.take(true) != 0 && id < 100_000; queue.wake(++id)) {
+            queue.served(QUANTUM / 2, false);
         }
 
-        assertThat(queue.next(false)).isEqualTo(steady);
-        queue.worked(1, 0, false);
-        assertThat(queue.next(false)).isEqualTo(FairQueue.NONE);
+        assertThat(id).isLessThan(100_000);
     }
 
     @Test
     void aLightFlowNeverWaitsForARound() {
         SplittableRandom random = new SplittableRandom(1);
-        LongStream.rangeClosed(1, 50).forEach(queue::wakeBehind);
+        LongStream.rangeClosed(1, 50).forEach(queue::wake);
+        for (int piece = 0; piece < 50; piece++) {
+            queue.take(true);
+            queue.served(QUANTUM, true);
+        }
 
         for (int call = 0; call < 1_000; call++) {
             for (int piece = 0; piece < 10; piece++) {
-                queue.next(true);
+                queue.take(true);
                 queue.served(random.nextLong(QUANTUM, 2 * QUANTUM), true);
             }
-            queue.wake(0, 0);
-            assertThat(queue.next(false)).isZero();
+            queue.wake(0);
+            assertThat(queue.take(true)).isZero();
             queue.served(QUANTUM / 20, false);
         }
     }
 
     @Test
     void aFlowThatKeepsWakingCannotStarveABacklog() {
-        queue.wakeBehind(1);
+        queue.wake(1);
         int backlogTurns = 0;
 
         for (int piece = 0; piece < 1_000; piece++) {
-            queue.wake(0, 0);
-            boolean isBacklog = queue.next(true) == 1;
+            queue.wake(0);
+            boolean isBacklog = queue.take(true) == 1;
             queue.served(QUANTUM / 10, isBacklog);
             backlogTurns += isBacklog ? 1 : 0;
         }
@@ -86,30 +112,21 @@ class FairQueueTest {
 
     @Test
     void aPauseIsNotHeldAgainstAFlowButSlowTurnsAre() {
-        queue.wakeBehind(1);
+        FairQueue processor = new FairQueue(Costs.QUANTUM_NANOS);
         for (boolean isSecond : new boolean[] {false, true}) {
-            queue.wake(0, 0);
-            assertThat(queue.next(true)).isZero();
-            assertThat(queue.worked(50_000_000, 0, false) > 0).isEqualTo(isSecond);
+            processor.wake(0);
+            assertThat(processor.take(false)).isZero();
+            assertThat(processor.worked(50_000_000, 0, false) > 0).isEqualTo(isSecond);
         }
 
-        queue.wake(0, 0);
-        assertThat(queue.next(true)).isOne();
+        processor.wake(0);
+        assertThat(processor.hasFlow(false)).isFalse();
     }
 
-    @Test
-    void heavyWorkSendsTheFlowsWithTheSameWakerBehindAndNoOthers() {
-        LongStream.rangeClosed(1, 100).forEach(id -> queue.wake(id, 500));
-        queue.wake(200, 501);
-
-        for (long id = 1; id <= 2; id++) {
-            assertThat(queue.next(false)).isEqualTo(id);
-            assertThat(queue.worked(0, 1 << 20, false)).isPositive();
-        }
-
-        assertThat(queue.next(false)).isEqualTo(200);
-        queue.served(1, false);
-        assertThat(queue.hasFlow(false)).isFalse();
-        assertThat(queue.next(true)).isEqualTo(3);
+    /** Wakes a flow, which must be the next, for one piece of work. */
+    private void serve(long flow, long cost) {
+        queue.wake(flow);
+        assertThat(queue.take(true)).isEqualTo(flow);
+        queue.served(cost, false);
     }
 }

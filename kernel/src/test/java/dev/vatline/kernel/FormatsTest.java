@@ -19,6 +19,8 @@ import dev.vatline.kernel.frame.Context;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Lineage;
+import dev.vatline.kernel.frame.MergeFrame;
+import dev.vatline.kernel.frame.MergeStage;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Past;
@@ -106,11 +108,16 @@ class FormatsTest {
         return Stream.of(
                 new Frame.Credit(new Charge(Names.MAX_KERNELS - 2, VAT, Charge.SESSION, 8), false),
                 resolved(new Outcome.Reference(OBJECT), new Copy.OfObject(OBJECT, 0, 9, VIA)),
-                new MoveFrame.Detour(VAT, POSITION, call(PARCEL, Reply.NONE)),
+                new MoveFrame.Detour(VAT, POSITION, false, call(PARCEL, Reply.NONE)),
+                new MoveFrame.Detour(VAT, POSITION, true, told),
+                new MergeFrame.Notice(1, 2, MergeStage.FLUSHED, true, VIA),
+                new MergeFrame.Heard(3, 4),
+                new MergeFrame.Page(5, 6, rows),
+                new MergeFrame.Ready(VAT),
                 new MoveFrame.Relayed(4, POSITION, POSITION - 1),
                 new MoveFrame.Reached(POSITION, OBJECT, 5, true),
                 told,
-                new MoveFrame.Undone(VAT, new byte[] {6}, true),
+                new MoveFrame.Undone(VAT, TICKET, new byte[] {6}),
                 new MoveFrame.Forget(OBJECT),
                 new MoveFrame.Observe(RESOLVER),
                 new MoveFrame.Signal(MoveFrame.Step.SETTLED, VAT, TICKET, 7, 8),

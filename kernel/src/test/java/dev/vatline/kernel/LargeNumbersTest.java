@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
-import dev.vatline.kernel.flow.Costs;
 import dev.vatline.kernel.rig.Caller;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
@@ -258,10 +257,7 @@ class LargeNumbersTest {
                 .map(i -> (int) (framesStillToDo.get(i - 1) - framesStillToDo.get(i)))
                 .max()
                 .orElseThrow();
-        long rowsInQuantum = Costs.QUANTUM_NANOS / Costs.nanos(0, 256);
-        assertThat((long) longestWait)
-                .as("frames done between two of its turns, which each change several rows")
-                .isLessThanOrEqualTo(rowsInQuantum / 2);
+        assertThat(longestWait).as("frames done between two of its turns").isLessThanOrEqualTo(4);
     }
 
     @Test

@@ -66,6 +66,40 @@ class LinksTest {
     }
 
     @Test
+    void framesForASilentPeerWaitAndThenGoInOnePacket() {
+        long millis = 3 * SETTINGS.resendMillis();
+        receiver.receive(0, call("m0"));
+        assertThat(step(sender, SETTINGS.resendMillis())).hasSize(1);
+        receiver.receive(0, step(sender, millis).getFirst().packet());
+        for (int number = 1; number <= 3; number++) {
+            request(1, value("m" + number));
+            step(sender, millis + number).forEach(packet -> receiver.receive(0, packet.packet()));
+        }
+        byte[] answer = step(receiver, millis).getFirst().packet();
+        assertThat(seen).containsExactly("m0");
+
+        sender.receive(1, answer);
+
+        List<Output.ForKernel> packets = step(sender, millis + 4);
+        assertThat(packets).hasSize(1);
+        receiver.receive(0, packets.getFirst().packet());
+        step(receiver, millis + 4);
+        assertThat(seen).containsExactly("m0", "m1", "m2", "m3");
+    }
+
+    @Test
+    void oneUnansweredProbeHoldsNoFrameBack() {
+        long millis = SETTINGS.resendMillis();
+        receiver.receive(0, call("m0"));
+        receiver.receive(0, step(sender, millis).getFirst().packet());
+        request(1, value("m1"));
+        step(sender, millis + 1).forEach(packet -> receiver.receive(0, packet.packet()));
+        step(receiver, millis + 1);
+
+        assertThat(seen).containsExactly("m0", "m1");
+    }
+
+    @Test
     void aSilentPeerIsTriedAgainLessAndLessOftenUpToALimit() {
         call("m");
         List<Long> times = LongStream.rangeClosed(1, 11)
@@ -187,10 +221,14 @@ class LinksTest {
 
     private byte[] call(int kernel, Value message, long millis) {
         sender.setTime(millis, millis);
+        request(kernel, message);
+        return step(sender, millis).getFirst().packet();
+    }
+
+    private void request(int kernel, Value message) {
         Act send = new Act.Send(Names.host(kernel), message, Names.NONE);
         sender.receiveFromClient(
                 1, FromClient.encode(List.of(new FromClient.Request(++requests, List.of(send), null, null))));
-        return step(sender, millis).getFirst().packet();
     }
 
     private static List<Output.ForKernel> step(Kernel kernel, long millis) {

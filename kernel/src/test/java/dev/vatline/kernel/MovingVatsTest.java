@@ -68,7 +68,20 @@ class MovingVatsTest {
     }
 
     @Test
-    void aHolderThatWasIdleTakesOneDetourAndThenGoesStraight() {
+    void anIdleHolderLearnsTheNewHomeWithoutAsking() {
+        long ann = script.vat("ann", 1);
+        long directMillis = millisToAsk(ann);
+        Caller mover = script.caller(2, "mover", false);
+        mover.await(mover.call(Names.host(1), Registry.move(script.find(mover, "ann"), 2)));
+        script.settle();
+
+        assertThat(millisToAsk(ann)).isEqualTo(directMillis);
+        assertMoves(ann, 2, 1);
+        script.finish();
+    }
+
+    @Test
+    void aHolderWhoseKernelHasForgottenThatTakesOneDetour() {
         long ann = script.vat("ann", 1);
         long directMillis = millisToAsk(ann);
         Caller mover = script.caller(2, "mover", false);

@@ -13,6 +13,7 @@ import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.rig.Machine;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Value;
@@ -49,7 +50,7 @@ class SavedSizesTest {
     @Test
     void rowsThatAreWrittenUnreadAreEstimatedWithoutDrift() {
         put(0, 10_000, ROW);
-        Fact.Sizes first = sizes();
+        SavedSizes.Totals first = sizes();
         put(5_000, 15_000, ROW);
         put(10_000, 20_000, null);
 
@@ -67,7 +68,7 @@ class SavedSizesTest {
                         .forEach(key -> play.act(new Act.Put(ann, key(key), value("", play.makeObject())))));
         script.client.ask(ann, "keep");
         put(300, 2_000, ROW);
-        Fact.Sizes expected = sizes();
+        SavedSizes.Totals expected = sizes();
         forgetCounters();
 
         for (int round = 0; round < 4; round++) {
@@ -101,12 +102,13 @@ class SavedSizesTest {
         }
     }
 
-    private Fact.Sizes sizes() {
+    private SavedSizes.Totals sizes() {
         script.settle();
-        return (Fact.Sizes) machine.kernel()
-                .examine(Query.of(Range.all(Space.SAVED_SIZES)))
-                .facts()
-                .getFirst();
+        return ((Fact.Sizes) machine.kernel()
+                        .examine(Query.of(Range.all(Space.SAVED_SIZES)))
+                        .facts()
+                        .getFirst())
+                .totals();
     }
 
     private static byte[] key(int number) {

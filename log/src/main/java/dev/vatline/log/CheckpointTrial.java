@@ -97,7 +97,7 @@ public final class CheckpointTrial {
         }
     }
 
-    /** Only what it needs. Opening a node's other jars would take longer than the trial. */
+    /** Only the jars that the trial needs. Opening a node's other jars would take longer than the trial. */
     private static String classPath() {
         return Stream.of(CheckpointTrial.class, RealDisk.class, Encoder.class, RocksDB.class, LoggerFactory.class)
                 .map(type -> type.getProtectionDomain().getCodeSource().getLocation())

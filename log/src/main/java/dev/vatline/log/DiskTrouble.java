@@ -1,6 +1,6 @@
 package dev.vatline.log;
 
-import dev.vatline.log.file.Scope;
+import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.platform.disk.UnreadableException;
 
@@ -43,7 +43,7 @@ final class DiskTrouble {
     }
 
     /** Reads the replica's folder, unless the disk still fails. Blocks. */
-    Recovery recover(Scope scope) {
+    Recovery recover(DiskScope scope) {
         if (hasFailed) {
             if (unfinishedBytes == UNKNOWN) {
                 unfinishedBytes = Recovery.deleteUnfinished(storage.folder(identity.group()));

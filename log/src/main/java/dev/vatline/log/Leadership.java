@@ -2,6 +2,7 @@ package dev.vatline.log;
 
 import dev.vatline.base.Rows;
 import dev.vatline.log.store.View;
+import java.util.List;
 
 /**
  * One replica's time as the leader of a kernel. It starts once everything that earlier leaders committed is in {@link
@@ -33,6 +34,9 @@ public interface Leadership {
      */
     void delegate(int releaser, byte[] packet, Runnable fallback);
 
+    /** How long the last sync took on the replica where it took longest. */
+    long slowestSyncMillis();
+
     /** Whether so much is waiting to commit that the kernel should not run further ahead. */
     boolean isBacklogged();
 
@@ -44,6 +48,13 @@ public interface Leadership {
      * had been elected at the time of this call.
      */
     void confirm(Runnable then);
+
+    /**
+     * Runs {@code then} once a majority's disks show that these voters, with no learner, have been committed as the members.
+     * Only then can a restart do without the former ones. It commits no writes, and does nothing if the members are others
+     * or an earlier call is still waiting.
+     */
+    void confirmMembers(List<Integer> voters, Runnable then);
 
     /** The rows as they are now, including writes that have not committed yet. It must be closed. */
     View view();

@@ -1,21 +1,26 @@
 package dev.vatline.log;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
 import dev.vatline.base.Rows.Row;
-import dev.vatline.log.feed.Feed;
+import dev.vatline.log.feed.FollowerFeed;
+import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Scope;
-import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.FollowerProgress;
 import dev.vatline.log.raft.LeaderState;
-import dev.vatline.log.raft.Position;
+import dev.vatline.log.raft.LogEntry;
+import dev.vatline.log.raft.LogPosition;
+import dev.vatline.log.raft.Members;
 import dev.vatline.log.release.ReleaseSender;
 import dev.vatline.log.store.BatchWriter;
 import dev.vatline.log.store.DamageException;
-import dev.vatline.log.store.Store;
+import dev.vatline.log.store.ReplicaRows;
 import dev.vatline.log.store.View;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,28 +32,29 @@ final class Leading implements Leadership, Rows {
     private static final int BACKLOG_PARTS = 32;
 
     /** Deleting a row that never exists makes a batch that changes nothing. */
-    private static final byte[] UNUSED_KEY = {(byte) Store.OWN_SPACE};
+    private static final byte[] UNUSED_KEY = {(byte) ReplicaRows.OWN_SPACE};
 
     private record Waiter(long index, int bytes, Runnable then) {}
 
-    private record Part(Entry.Kind kind, byte[] payload) {}
+    private record Part(LogEntry.Kind kind, byte[] payload) {}
 
-    private final Scope scope;
+    private final DiskScope scope;
     private final LeaderState leader;
     private final LogWriter writer;
-    private final Store store;
+    private final ReplicaRows store;
     private final ReleaseSender releases;
     private final long backlogBytes;
     private final Runnable onProposed;
     private final BatchWriter batch;
     private final ArrayDeque<Part> unproposed = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private @Nullable Waiter membersWaiter;
     private long waitingBytes;
     private long commits;
     private boolean isHeld;
     private boolean hasEnded;
 
-    Leading(Feed.Source source, LeaderState leader, ReleaseSender releases, Runnable onProposed) {
+    Leading(FollowerFeed.Source source, LeaderState leader, ReleaseSender releases, Runnable onProposed) {
         this.releases = releases;
         this.scope = source.scope();
         this.leader = leader;
@@ -72,7 +78,7 @@ final class Leading implements Leadership, Rows {
         int bytes = Math.toIntExact(batch.bytes());
         List<byte[]> parts = batch.finish();
         for (int i = 0; i < parts.size(); i++) {
-            unproposed.add(new Part(i == parts.size() - 1 ? Entry.Kind.BATCH : Entry.Kind.PART, parts.get(i)));
+            unproposed.add(new Part(i == parts.size() - 1 ? LogEntry.Kind.BATCH : LogEntry.Kind.PART, parts.get(i)));
             store.logged(parts.get(i).length);
         }
         waiters.add(new Waiter(lastIndex(), bytes, then));
@@ -95,7 +101,7 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public int releaserFor(int destination) {
-        return hasEnded ? Replica.NOBODY : releases.releaserFor(destination);
+        return hasEnded || isHeld ? Replica.NOBODY : releases.releaserFor(destination);
     }
 
     @Override
@@ -104,9 +110,31 @@ final class Leading implements Leadership, Rows {
     }
 
     @Override
+    public long slowestSyncMillis() {
+        long millis = TimeUnit.NANOSECONDS.toMillis(writer.writeNanos());
+        for (FollowerProgress follower : leader.followers()) {
+            millis = Math.max(millis, follower.readiness().syncMillis());
+        }
+        return millis;
+    }
+
+    @Override
     public void confirm(Runnable then) {
         batch.write(UNUSED_KEY, null, false);
         commit(then);
+    }
+
+    /** Commits an empty batch. Every write to a log records its commit index, so a majority's disks then show the change. */
+    @Override
+    public void confirmMembers(List<Integer> voters, Runnable then) {
+        Members members = writer.log().members();
+        boolean areThese =
+                members.learners().isEmpty() && Set.copyOf(members.voters()).equals(Set.copyOf(voters));
+        if (areThese && leader.mayChangeMembers() && membersWaiter == null && !hasEnded) {
+            unproposed.add(new Part(LogEntry.Kind.BATCH, new byte[0]));
+            membersWaiter = new Waiter(lastIndex(), 0, then);
+            scope.run(onProposed);
+        }
     }
 
     @Override
@@ -162,6 +190,12 @@ final class Leading implements Leadership, Rows {
         write(key, null, false);
     }
 
+    @Override
+    public void writeLent(byte[] key, @Nullable Encoder value, boolean isInsert) {
+        requireLeading();
+        batch.writeLent(key, value, isInsert);
+    }
+
     long commits() {
         return commits;
     }
@@ -196,11 +230,17 @@ final class Leading implements Leadership, Rows {
             waitingBytes -= waiter.bytes;
             waiter.then.run();
         }
+        if (!hasEnded && membersWaiter != null && membersWaiter.index <= writer.commitIndex()) {
+            Runnable then = membersWaiter.then;
+            membersWaiter = null;
+            then.run();
+        }
     }
 
     void freezeIfDue() {
         if (store.shouldFreeze() && batch.bytes() == 0 && lastIndex() > store.checkpointIndex()) {
-            store.freeze(new Position(lastIndex(), leader.term()), writer.log().members());
+            store.freeze(
+                    new LogPosition(lastIndex(), leader.term()), writer.log().members());
         }
     }
 

@@ -22,9 +22,9 @@ public record LogTuning(long overlayBytes, long checkpointBytes, long segmentByt
                 overlayBytes, DEFAULT.checkpointBytes, DEFAULT.segmentBytes, DEFAULT.retainedBytes, DEFAULT.partBytes);
     }
 
-    /** Heap for the rows that stay in memory after a checkpoint; up to three times this while one is being written. */
+    /** Heap for the rows that stay in memory after a checkpoint; up to twice this while one is being written. */
     public long residentBytes() {
-        return overlayBytes + overlayBytes / 2;
+        return 2 * overlayBytes;
     }
 
     /** A larger row never stays in memory after a checkpoint. */

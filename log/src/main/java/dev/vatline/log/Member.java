@@ -1,12 +1,13 @@
 package dev.vatline.log;
 
-import dev.vatline.log.feed.Feed;
+import dev.vatline.log.feed.FollowerFeed;
 import dev.vatline.log.feed.SnapshotReceiver;
+import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.DivergedException;
 import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
@@ -20,7 +21,6 @@ import dev.vatline.log.raft.Message.Release;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Pledge;
-import dev.vatline.log.raft.Position;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.RejoinRules;
@@ -29,8 +29,8 @@ import dev.vatline.log.release.ReleaseReceiver;
 import dev.vatline.log.store.Applier;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.log.store.Mark;
+import dev.vatline.log.store.ReplicaRows;
 import dev.vatline.log.store.Scrub;
-import dev.vatline.log.store.Store;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -48,14 +48,14 @@ final class Member {
     /** An election takes far fewer ticks than this, if it can succeed at all. */
     private static final int STUCK_TICKS = 20;
 
-    private final Context context;
-    private final Scope scope;
+    private final ReplicaContext context;
+    private final DiskScope scope;
 
     private final VoteFloor floor;
 
     private final LogWriter writer;
     private final Log log;
-    private final Store store;
+    private final ReplicaRows store;
     private final Applier applier;
     private final Scrub scrub;
     private final RejoinRules rules;
@@ -79,7 +79,12 @@ final class Member {
      *
      * @param installer restarts the replica on a snapshot
      */
-    Member(Context context, Scope scope, Recovery recovery, VoteFloor floor, BiConsumer<Long, Mark> installer) {
+    Member(
+            ReplicaContext context,
+            DiskScope scope,
+            Recovery recovery,
+            VoteFloor floor,
+            BiConsumer<Long, Mark> installer) {
         this.context = context;
         this.scope = scope;
 
@@ -89,7 +94,7 @@ final class Member {
 
         writer = new LogWriter(scope, recovery.files(), context.tuning(), context.random(), this::afterSync);
         log = writer.log();
-        store = new Store(
+        store = new ReplicaRows(
                 scope,
                 recovery.takeRows(),
                 () -> recovery.openCheckpoint(generation),
@@ -121,7 +126,7 @@ final class Member {
         return writer.pledge();
     }
 
-    Position synced() {
+    LogPosition synced() {
         return log.position(writer.syncedIndex());
     }
 
@@ -186,6 +191,11 @@ final class Member {
 
     void excuse(int member) {
         raft.excuse(member);
+    }
+
+    void standAgain() {
+        raft.standAgain();
+        advance();
     }
 
     /** Acts on a new wish at once, and returns whether that began a handover. */
@@ -323,7 +333,8 @@ final class Member {
             }
         }
         if (term == null && elected != null) {
-            Feed.Source source = new Feed.Source(scope, writer, store, context.peers(), context.tuning(), raft.term());
+            FollowerFeed.Source source =
+                    new FollowerFeed.Source(scope, writer, store, context.peers(), context.tuning(), raft.term());
             term = new Term(context.self(), context.wishes(), source, elected);
         }
         announce(raft.leader());
@@ -385,11 +396,13 @@ final class Member {
                 pledge().isImpaired(),
                 false,
                 log.members(),
-                log.membersAt(writer.commitIndex()).voters());
+                log.membersAt(writer.commitIndex()).voters(),
+                context.wishes().mapVersion());
     }
 
     private Readiness readiness() {
         boolean canLead = raft.mayStand() && !isApplyScheduled && !store.isFull();
-        return new Readiness(canLead, context.wishes().mapVersion(), releases.tokenFor(raft.leader()));
+        long syncMillis = TimeUnit.NANOSECONDS.toMillis(writer.writeNanos());
+        return new Readiness(canLead, context.wishes().mapVersion(), releases.tokenFor(raft.leader()), syncMillis);
     }
 }

@@ -5,13 +5,13 @@ import dev.vatline.log.Phase.Closed;
 import dev.vatline.log.Phase.Serving;
 import dev.vatline.log.Phase.Waiting;
 import dev.vatline.log.ReplicaStatus.Role;
-import dev.vatline.log.file.Scope;
+import dev.vatline.log.file.DiskScope;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Canvass;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.raft.Pledge;
-import dev.vatline.log.raft.Position;
 import dev.vatline.log.raft.Timing;
 import dev.vatline.log.rejoin.LoneVoterCheck;
 import dev.vatline.log.rejoin.RejoinCheck;
@@ -38,18 +38,18 @@ final class OpenReplica implements Replica {
     private static final int LONE_TICKS = 10;
 
     /** What a member had when it ended. If the disk still has as much, there is no need for the gate. */
-    private record Memory(Pledge pledge, Position synced) {}
+    private record Memory(Pledge pledge, LogPosition synced) {}
 
     private record Stashed(int member, Canvass canvass) {}
 
-    private final Context context;
+    private final ReplicaContext context;
     private final Loop loop;
     private final Storage storage;
     private final ArrayDeque<Runnable> afterClose = new ArrayDeque<>();
     private final LoneVoterCheck solitude;
     private final DiskTrouble trouble;
     private VoteFloor floor = new VoteFloor();
-    private Scope scope;
+    private DiskScope scope;
     private Phase phase = new Busy(Role.OPENING, "");
 
     private String lastProblem = "";
@@ -57,13 +57,13 @@ final class OpenReplica implements Replica {
     private @Nullable Stashed stashed;
     private Loop.@Nullable Timer ticker;
 
-    OpenReplica(Context context, Loop loop, Storage storage) {
+    OpenReplica(ReplicaContext context, Loop loop, Storage storage) {
         this.context = context;
         this.loop = loop;
         this.storage = storage;
         this.solitude = new LoneVoterCheck(context.self());
         this.trouble = new DiskTrouble(storage, context.identity(), context.tuning());
-        this.scope = new Scope(loop, this::failed);
+        this.scope = new DiskScope(loop, this::failed);
         recover(() -> {});
     }
 
@@ -170,6 +170,13 @@ final class OpenReplica implements Replica {
     }
 
     @Override
+    public void standAgain() {
+        if (phase instanceof Serving(Member member)) {
+            scope.run(member::standAgain);
+        }
+    }
+
+    @Override
     public boolean overrideGate() {
         if (phase instanceof Waiting waiting && !waiting.isBeyondRepair()) {
             LOGGER.warn(
@@ -230,7 +237,7 @@ final class OpenReplica implements Replica {
 
     /** @param first blocking work to do before the folder is read */
     private void recover(Runnable first) {
-        Scope current = scope;
+        DiskScope current = scope;
         current.compute(
                 () -> {
                     first.run();
@@ -250,7 +257,11 @@ final class OpenReplica implements Replica {
         memory = null;
         phase = new Waiting(
                 recovery,
-                new RejoinCheck(context.self(), recovery.answer(context.random().nextLong()), context.peers()));
+                new RejoinCheck(
+                        context.self(),
+                        recovery.answer(
+                                context.random().nextLong(), context.wishes().mapVersion()),
+                        context.peers()));
         tick();
     }
 
@@ -331,7 +342,7 @@ final class OpenReplica implements Replica {
 
     private void restart(Busy busy, long delayNanos, Runnable first) {
         end(busy, () -> {
-            scope = new Scope(loop, this::failed);
+            scope = new DiskScope(loop, this::failed);
             scope.schedule(delayNanos, () -> recover(first));
         });
     }
@@ -368,7 +379,7 @@ final class OpenReplica implements Replica {
         long periodNanos = isAlone ? Timing.TICK_NANOS * LONE_TICKS : Timing.TICK_NANOS;
         long phaseNanos =
                 Math.floorMod(loop.steadyNanos() + context.self() * (Timing.TICK_NANOS * 37 / 100), periodNanos);
-        Scope current = scope;
+        DiskScope current = scope;
         ticker = loop.schedule(periodNanos - phaseNanos, () -> current.run(this::tick));
     }
 }

@@ -1,11 +1,11 @@
 package dev.vatline.log;
 
+import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.file.LogFiles;
-import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Pledge;
-import dev.vatline.log.raft.Position;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Checkpoints;
 import dev.vatline.log.store.DamageException;
@@ -30,7 +30,7 @@ final class Recovery {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
-    private final Scope scope;
+    private final DiskScope scope;
     private final Storage storage;
     private final LogTuning tuning;
     private final Disk folder;
@@ -50,7 +50,7 @@ final class Recovery {
      * @param hasFailedRead whether a read has failed, so that all of the checkpoint must be read to see if one still does
      */
     Recovery(
-            Scope scope,
+            DiskScope scope,
             Storage storage,
             Replica.Identity identity,
             LogTuning tuning,
@@ -89,7 +89,8 @@ final class Recovery {
     }
 
     /** Makes a snapshot that has been received the current generation, with an empty log. Blocks. */
-    static void install(Scope scope, Storage storage, int group, long generation, Mark mark, Pledge pledge, long salt) {
+    static void install(
+            DiskScope scope, Storage storage, int group, long generation, Mark mark, Pledge pledge, long salt) {
         Disk folder = storage.folder(group);
         new LogFiles(scope, folder, group, mark.position(), mark.members()).adopt(generation, pledge, salt);
     }
@@ -119,7 +120,7 @@ final class Recovery {
         return generation;
     }
 
-    /** Only once it has been adopted, and only once, so that rows which the store replaces can leave the heap. */
+    /** Hands over the rows, after adoption. It keeps no reference, so rows that the store replaces can leave the heap. */
     SavedRows takeRows() {
         SavedRows taken = saved != null ? saved : SavedRows.none(mark);
         saved = null;
@@ -135,7 +136,7 @@ final class Recovery {
         return !checkpointDamage.isEmpty();
     }
 
-    Answer answer(long nonce) {
+    Answer answer(long nonce, long mapVersion) {
         Log log = files.log();
         boolean isDamaged = !damage().isEmpty();
         return new Answer(
@@ -147,7 +148,8 @@ final class Recovery {
                 isDamaged || files.pledge().isImpaired(),
                 isDamaged,
                 log.members(),
-                log.membersAt(files.commitIndex()).voters());
+                log.membersAt(files.commitIndex()).voters(),
+                mapVersion);
     }
 
     /** Has {@link #adopt} set damaged files aside, because no other replica is known to have what they hold. */
@@ -192,7 +194,7 @@ final class Recovery {
         Mark now = storage.checkpoints()
                 .inspect(folder.folder(CHECKPOINT_PREFIX + generation))
                 .mark();
-        if (!(now == null ? Position.ORIGIN : now.position()).equals(mark.position())) {
+        if (!(now == null ? LogPosition.ORIGIN : now.position()).equals(mark.position())) {
             throw new DamageException("the checkpoint has changed since it was read");
         }
     }

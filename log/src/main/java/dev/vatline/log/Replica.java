@@ -64,7 +64,7 @@ public interface Replica {
         };
         RandomGenerator random = new SplittableRandom(identity.seed());
         return new OpenReplica(
-                new Context(identity, peers, listener, tuning, new DesiredMembers(), random), loop, storage);
+                new ReplicaContext(identity, peers, listener, tuning, new DesiredMembers(), random), loop, storage);
     }
 
     /**
@@ -124,6 +124,9 @@ public interface Replica {
      * then} once it does not lead, or at once if nobody can take over, or after a second.
      */
     void handOver(Runnable then);
+
+    /** If it leads, ends that leadership and stands for the next term at once. It must not be called from a listener. */
+    void standAgain();
 
     /**
      * Stops waiting at the gate, and goes on with what the members that answer still have. <b>Commits are lost</b> if

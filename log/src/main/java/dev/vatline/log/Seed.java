@@ -2,8 +2,8 @@ package dev.vatline.log;
 
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.file.LogFiles;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
-import dev.vatline.log.raft.Position;
 import dev.vatline.log.store.Checkpoint;
 import dev.vatline.log.store.Mark;
 import dev.vatline.platform.disk.Disk;
@@ -21,7 +21,7 @@ public final class Seed implements AutoCloseable {
     private static final long GENERATION = 1;
 
     /** As if one leader had written all the rows in one entry, so that an empty replica is behind and gets a snapshot. */
-    private static final Position POSITION = new Position(Position.ORIGIN.index() + 1, 1);
+    private static final LogPosition POSITION = new LogPosition(LogPosition.ORIGIN.index() + 1, 1);
 
     private static final int WRITE_BYTES = 32 << 20;
     private static final int ROW_BYTES = 96;

@@ -1,8 +1,8 @@
 package dev.vatline.log;
 
-import dev.vatline.log.feed.Feed;
+import dev.vatline.log.feed.FollowerFeed;
+import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.file.LogWriter;
-import dev.vatline.log.file.Scope;
 import dev.vatline.log.raft.FollowerProgress;
 import dev.vatline.log.raft.LeaderState;
 import dev.vatline.log.raft.Members;
@@ -33,7 +33,7 @@ final class Steering {
 
     private final int self;
     private final DesiredMembers desired;
-    private final Scope scope;
+    private final DiskScope scope;
     private final LeaderState leader;
     private final LogWriter writer;
     private final Leading leading;
@@ -42,7 +42,7 @@ final class Steering {
     private long handOverNanos;
     private long newestMapVersion;
 
-    Steering(int self, DesiredMembers desired, Feed.Source source, LeaderState leader, Leading leading) {
+    Steering(int self, DesiredMembers desired, FollowerFeed.Source source, LeaderState leader, Leading leading) {
         this.self = self;
         this.desired = desired;
         this.scope = source.scope();
@@ -127,7 +127,8 @@ final class Steering {
 
     /**
      * A newcomer catches up, becomes a learner, and then votes. A silent voter leaves before its replacement is
-     * promoted, and one that answers leaves after, so that the group never needs more of its live members than it did.
+     * promoted, and one that answers shares its vote and leaves after, so that the group never needs more of its live
+     * members than it did.
      *
      * @return whether a move is under way, and not merely waiting for a replica that is absent or behind
      */
@@ -141,11 +142,13 @@ final class Steering {
         Optional<Integer> newcomer = desired.members().stream()
                 .filter(member -> !members.all().contains(member) && (voters == 1 || isSteady(member)))
                 .findFirst();
-        Optional<Integer> ready =
-                members.learners().stream().filter(this::isSteady).findFirst();
         boolean hasTooMany = voters > desired.members().size();
+        boolean isReplacing = hasTooMany && members.isReplacing() && isUnwanted(members.replaced());
+        Optional<Integer> ready = members.learners().stream()
+                .filter(learner -> !isReplacing && isSteady(learner))
+                .findFirst();
         Optional<FollowerProgress> leaver = followers(members.voters())
-                .filter(voter -> isUnwanted(voter.member()))
+                .filter(voter -> isReplacing ? voter.member() == members.replaced() : isUnwanted(voter.member()))
                 .max(Comparator.comparingLong(FollowerProgress::silentTicks))
                 .filter(voter -> hasTooMany || (voter.isSilent() && ready.isPresent() && voters > 2))
                 .filter(voter -> isMajorityWithout(voter, members, other -> other.steadyTicks() > 0))
@@ -157,15 +160,33 @@ final class Steering {
         } else if (leaver.isPresent()) {
             change(() -> leader.remove(leaver.get().member()));
         } else if (ready.isPresent()) {
-            change(() -> leader.promote(ready.get()));
+            change(() -> leader.promote(ready.get(), replacedBy(ready.get(), members)));
         } else if (hasTooMany && isUnwanted(self)) {
+            // Nobody is promoted until a replaced voter has left, so that one cannot wait for a successor that is
+            // wanted.
             handOver(possibleLeaders()
-                    .filter(voter -> !isUnwanted(voter.member()))
-                    .findFirst());
+                    .filter(voter -> !isUnwanted(voter.member()) || members.replaced() == self)
+                    .min(Comparator.comparing(voter -> isUnwanted(voter.member()))));
         } else {
             return !desired.members().containsAll(members.all());
         }
         return true;
+    }
+
+    /**
+     * The voter that a learner should share a vote with: one in its own region if possible, so that no region ever has two
+     * votes. Nobody if the voters are one or an even number, since sharing would then only raise the majority.
+     */
+    private int replacedBy(int learner, Members members) {
+        int voters = members.voters().size();
+        if (voters != desired.members().size() || voters == 1 || voters % 2 == 0) {
+            return Replica.NOBODY;
+        }
+        return members.voters().stream()
+                .filter(this::isUnwanted)
+                .min(Comparator.comparing((Integer voter) -> desired.areApart(voter, learner))
+                        .thenComparing(voter -> voter == self))
+                .orElse(Replica.NOBODY);
     }
 
     /** A change must not come between the parts of a batch, so it may have to wait for the next step. */

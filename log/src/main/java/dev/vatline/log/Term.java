@@ -1,6 +1,6 @@
 package dev.vatline.log;
 
-import dev.vatline.log.feed.Feed;
+import dev.vatline.log.feed.FollowerFeed;
 import dev.vatline.log.file.LogWriter;
 import dev.vatline.log.raft.FollowerProgress;
 import dev.vatline.log.raft.LeaderState;
@@ -20,16 +20,16 @@ final class Term {
 
     private final int self;
     private final DesiredMembers desired;
-    private final Feed.Source source;
+    private final FollowerFeed.Source source;
     private final LeaderState leader;
     private final LogWriter writer;
     private final ReleaseSender releases;
     private List<FollowerProgress> fed = List.of();
-    private List<Feed> feeds = List.of();
+    private List<FollowerFeed> feeds = List.of();
     private @Nullable Leading leading;
     private @Nullable Steering steering;
 
-    Term(int self, DesiredMembers desired, Feed.Source source, LeaderState leader) {
+    Term(int self, DesiredMembers desired, FollowerFeed.Source source, LeaderState leader) {
         this.self = self;
         this.desired = desired;
         this.source = source;
@@ -67,7 +67,7 @@ final class Term {
     }
 
     void receive(int member, SnapshotProgress progress) {
-        for (Feed feed : feeds) {
+        for (FollowerFeed feed : feeds) {
             if (feed.follower().member() == member && progress.term() == number()) {
                 feed.receive(progress);
             }
@@ -76,7 +76,7 @@ final class Term {
 
     void tick() {
         leader.setNeededAfter(neededAfter());
-        feeds.forEach(Feed::tick);
+        feeds.forEach(FollowerFeed::tick);
         releases.tick();
         if (leading != null) {
             leading.freezeIfDue();
@@ -102,7 +102,7 @@ final class Term {
     long neededAfter() {
         return feeds.stream()
                 .filter(feed -> feed.follower().silentTicks() < FORGOTTEN_TICKS)
-                .mapToLong(Feed::neededAfter)
+                .mapToLong(FollowerFeed::neededAfter)
                 .min()
                 .orElse(writer.commitIndex());
     }
@@ -124,7 +124,7 @@ final class Term {
     }
 
     void end() {
-        feeds.forEach(Feed::close);
+        feeds.forEach(FollowerFeed::close);
         if (leading != null) {
             leading.end();
         }
@@ -138,17 +138,17 @@ final class Term {
         writer.flush();
         refreshFeeds();
         Members members = writer.log().members();
-        for (Feed feed : feeds) {
+        for (FollowerFeed feed : feeds) {
             feed.setUrgent(isHandingOver() || isNeeded(feed, members) || releases.waitsFor(feed.follower()));
         }
         // Sockets are written in this order, and the follower that is ahead is the likelier to answer first.
-        for (Feed feed : feeds) {
+        for (FollowerFeed feed : feeds) {
             if (feed.isUrgent()) {
                 feed.send();
             }
         }
         long sentToAll = writer.commitIndex();
-        for (Feed feed : feeds) {
+        for (FollowerFeed feed : feeds) {
             feed.send();
             sentToAll = Math.min(sentToAll, feed.follower().sentIndex());
         }
@@ -159,18 +159,18 @@ final class Term {
     private void refreshFeeds() {
         if (!fed.equals(leader.followers())) {
             List<FollowerProgress> followers = leader.followers();
-            feeds.stream().filter(feed -> !followers.contains(feed.follower())).forEach(Feed::close);
+            feeds.stream().filter(feed -> !followers.contains(feed.follower())).forEach(FollowerFeed::close);
             feeds = followers.stream()
-                    .map(each -> fed.contains(each) ? feeds.get(fed.indexOf(each)) : new Feed(source, each))
+                    .map(each -> fed.contains(each) ? feeds.get(fed.indexOf(each)) : new FollowerFeed(source, each))
                     .toList();
             fed = followers;
         }
     }
 
     /** Whether a follower is among the fewest that make a majority, taking those that have synced the most. */
-    private boolean isNeeded(Feed feed, Members members) {
+    private boolean isNeeded(FollowerFeed feed, Members members) {
         int ahead = 0;
-        for (Feed other : feeds) {
+        for (FollowerFeed other : feeds) {
             int member = other.follower().member();
             boolean canStandIn = desired.areApart(self, member)
                     || !desired.areApart(self, feed.follower().member());

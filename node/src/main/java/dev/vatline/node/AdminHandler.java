@@ -8,21 +8,25 @@ import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRouter;
 import dev.vatline.node.admin.LogFilter;
 import dev.vatline.node.admin.NodeReport;
-import dev.vatline.node.admin.Reading;
+import dev.vatline.node.admin.PagedAnswer;
+import dev.vatline.node.audit.KernelChanges;
+import dev.vatline.node.audit.OverrideEntries;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.replica.ReplicaHost;
-import dev.vatline.node.telemetry.Span;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.runtime.logging.VatLog;
+import dev.vatline.values.directory.AuditEntry;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** Does this node's part of an operator's request. It is called on the first loop, and may reply on any. */
 final class AdminHandler {
@@ -33,23 +37,31 @@ final class AdminHandler {
     private final Self self;
     private final Shards shards;
     private final AdminRouter router;
+    private final OverrideEntries overrides;
     private final VatLog vatLog;
     private final Consumer<Consumer<NodeReport>> reports;
 
-    AdminHandler(Self self, Shards shards, AdminRouter router, VatLog vatLog, Consumer<Consumer<NodeReport>> reports) {
+    AdminHandler(
+            Self self,
+            Shards shards,
+            AdminRouter router,
+            OverrideEntries overrides,
+            VatLog vatLog,
+            Consumer<Consumer<NodeReport>> reports) {
         this.self = self;
         this.shards = shards;
         this.router = router;
+        this.overrides = overrides;
         this.vatLog = vatLog;
         this.reports = reports;
     }
 
     /** Takes a request from a client. A step of a backup is for this node itself, and any other is passed on. */
-    void takeFromClient(AdminRequest request, Consumer<AdminReply> reply) {
+    void takeFromClient(AdminRequest request, String who, Consumer<AdminReply> reply) {
         if (request instanceof AdminRequest.Copy copy) {
             copy(copy, answer -> shards.first().loop.execute(() -> reply.accept(answer)));
         } else {
-            router.handle(request, reply);
+            router.handle(request, who, reply);
         }
     }
 
@@ -58,16 +70,18 @@ final class AdminHandler {
             case AdminRequest.Status _ ->
                 reports.accept(report -> reply.accept(
                         report.node() == ClusterMap.NOBODY ? NOT_A_MEMBER : new AdminReply.Report(report)));
-            case AdminRequest.Decide decide -> decide(decide, reply);
+            case AdminRequest.Signed(String who, AdminRequest.Change change) -> make(change, who, reply);
             case AdminRequest.Examine(int kernel, Query query) ->
-                withDriver(kernel, reply, driver -> Reading.start(driver, shards.of(kernel).loop, query, reply));
-            case AdminRequest.Break(int kernel, Breakage order) ->
-                change(kernel, k -> k.breakPromise(order), "it has settled or moved on since it was looked at", reply);
-            case AdminRequest.MakeRepairs order -> repair(order, reply);
-            case AdminRequest.OverrideGate(int group) -> overrideGate(group, reply);
-            case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, reply);
+                withDriver(kernel, reply, driver -> PagedAnswer.start(driver, shards.of(kernel).loop, query, reply));
+            case AdminRequest.KeepEntry(AuditEntry entry) ->
+                withKeeper(reply, keeper -> keeper.keep(entry, () -> reply.accept(new AdminReply.Done())));
+            case AdminRequest.ReadEntries from -> withKeeper(reply, keeper -> keeper.readEntries(from, reply));
             case AdminRequest.Copy copy -> copy(copy, reply);
-            case AdminRequest.ReadCharter _ -> readCharter(reply);
+            case AdminRequest.Scan scan -> scan(scan, reply);
+            case AdminRequest.Collect(int kernel, long[] objects) ->
+                count(kernel, leader -> leader.collect(objects), reply);
+            case AdminRequest.ReadCharter _ ->
+                withKeeper(reply, keeper -> keeper.confirm(charter -> reply.accept(new AdminReply.Chartered(charter))));
             case AdminRequest.ListTraces _ ->
                 spans(request, tracer -> tracer.requests(AdminReply.Spans.MAX_REQUESTS), reply);
             case AdminRequest.ReadTrace read ->
@@ -81,37 +95,57 @@ final class AdminHandler {
             }
             case AdminRequest.Sound sound -> router.sound(sound.to(), reply);
             case AdminRequest.Echo _ -> reply.accept(new AdminReply.Done());
-            case AdminRequest.Amend _, AdminRequest.ListTokens _ -> reply.accept(NOT_HERE);
+            case AdminRequest.Amend _, AdminRequest.ListTokens _, AdminRequest.Change _ -> reply.accept(NOT_HERE);
         }
     }
 
-    private void spans(AdminRequest request, Function<Tracer, List<Span>> find, Consumer<AdminReply> reply) {
+    private void make(AdminRequest.Change change, String who, Consumer<AdminReply> reply) {
+        switch (change) {
+            case AdminRequest.Decide decide -> decide(decide, who, reply);
+            case AdminRequest.Break(int kernel, Breakage order) ->
+                change(
+                        kernel,
+                        leader -> new KernelChanges(leader, who).breakPromise(order),
+                        "it has settled or moved on since it was looked at",
+                        reply);
+            case AdminRequest.MakeRepairs order -> repair(order, who, reply);
+            case AdminRequest.OverrideGate(int group) -> overrideGate(group, who, reply);
+            case AdminRequest.Propose(long version, Amendment amendment) -> amend(version, amendment, who, reply);
+        }
+    }
+
+    private void spans(AdminRequest request, Function<Tracer, List<TraceSpan>> find, Consumer<AdminReply> reply) {
         shards.<AdminReply>ask(
                 (shard, done) -> done.accept(new AdminReply.Spans(find.apply(shard.tracer))),
                 parts -> reply.accept(AdminReply.Spans.merge(request, parts)));
     }
 
-    private void decide(AdminRequest.Decide request, Consumer<AdminReply> reply) {
+    private void decide(AdminRequest.Decide request, String who, Consumer<AdminReply> reply) {
         if (request.ids().length > AdminRequest.Decide.MOST_IDS) {
             reply.accept(new AdminReply.Refused("a request can name at most " + AdminRequest.Decide.MOST_IDS + " ids"));
             return;
         }
-        int[] count = {0};
-        Predicate<Kernel> change = kernel -> {
-            count[0] = request.apply(kernel);
-            return true;
-        };
-        withDriver(
-                request.kernel(),
-                reply,
-                driver -> driver.change(change, _ -> reply.accept(new AdminReply.Decided(count[0]))));
+        count(request.kernel(), leader -> new KernelChanges(leader, who).decide(request), reply);
     }
 
-    private void repair(AdminRequest.MakeRepairs order, Consumer<AdminReply> reply) {
+    private void count(int kernel, ToIntFunction<Kernel> work, Consumer<AdminReply> reply) {
+        int[] count = {0};
+        Predicate<Kernel> change = leader -> {
+            count[0] = work.applyAsInt(leader);
+            return true;
+        };
+        withDriver(kernel, reply, driver -> driver.change(change, _ -> reply.accept(new AdminReply.Decided(count[0]))));
+    }
+
+    private void repair(AdminRequest.MakeRepairs order, String who, Consumer<AdminReply> reply) {
         if (self.charter().version() < order.mapVersion()) {
             reply.accept(NOT_HERE);
         } else {
-            change(order.kernel(), kernel -> kernel.repair(order.batch()), "it has had other repairs meanwhile", reply);
+            change(
+                    order.kernel(),
+                    kernel -> new KernelChanges(kernel, who).repair(order),
+                    "it has had other repairs meanwhile",
+                    reply);
         }
     }
 
@@ -125,7 +159,7 @@ final class AdminHandler {
     }
 
     private void withDriver(int kernel, Consumer<AdminReply> reply, Consumer<KernelDriver> action) {
-        Shard shard = shards.of(kernel);
+        NodeLoop shard = shards.of(kernel);
         shard.loop.execute(() -> {
             ReplicaHost host = shard.replicas.get(kernel);
             KernelDriver driver = host == null ? null : host.driver();
@@ -137,20 +171,25 @@ final class AdminHandler {
         });
     }
 
-    private void overrideGate(int group, Consumer<AdminReply> reply) {
-        Shard shard = shards.of(group);
-        shard.loop.execute(() -> {
-            ReplicaHost host = shard.replicas.get(group);
-            reply.accept(
-                    host != null && host.overrideGate()
-                            ? new AdminReply.Done()
-                            : new AdminReply.Refused(
-                                    "no replica of " + Charter.show(group) + " is waiting at the gate"));
-        });
+    private void overrideGate(int group, String who, Consumer<AdminReply> reply) {
+        NodeLoop shard = shards.of(group);
+        long nowMillis = shards.first().loop.wallMillis();
+        overrides.around(
+                new AuditEntry(
+                        nowMillis, who, "override", Charter.show(group), "on " + self.name(), AuditEntry.STARTED),
+                then -> shard.loop.execute(() -> {
+                    ReplicaHost host = shard.replicas.get(group);
+                    then.accept(host != null && host.overrideGate());
+                }),
+                isDone -> reply.accept(
+                        isDone
+                                ? new AdminReply.Done()
+                                : new AdminReply.Refused(
+                                        "no replica of " + Charter.show(group) + " is waiting at the gate")));
     }
 
     private void copy(AdminRequest.Copy request, Consumer<AdminReply> reply) {
-        Shard shard = shards.of(request.kernel());
+        NodeLoop shard = shards.of(request.kernel());
         shard.loop.execute(() -> {
             ReplicaHost host = shard.replicas.get(request.kernel());
             KernelDriver driver = host == null ? null : host.driver();
@@ -162,22 +201,35 @@ final class AdminHandler {
         });
     }
 
-    private void readCharter(Consumer<AdminReply> reply) {
+    /** Refuses a step if the term has changed, since a new leader could join a search after the other kernels had cut. */
+    private void scan(AdminRequest.Scan request, Consumer<AdminReply> reply) {
+        withDriver(request.kernel(), reply, driver -> {
+            ReplicaHost host = shards.of(request.kernel()).replicas.get(request.kernel());
+            if (host == null || host.report().term() != request.term()) {
+                reply.accept(new AdminReply.Refused("its leader has changed"));
+            } else {
+                host.capture().scan(request, driver, reply);
+            }
+        });
+    }
+
+    private void withKeeper(Consumer<AdminReply> reply, Consumer<MapLeader> action) {
         MapLeader keeper = shards.first().replicas.mapLeader();
         if (keeper == null) {
             reply.accept(NOT_HERE);
         } else {
-            keeper.confirm(charter -> reply.accept(new AdminReply.Chartered(charter)));
+            action.accept(keeper);
         }
     }
 
     /** A node that has missed a revocation could otherwise let the revoked token make itself another. */
-    private void amend(long askersVersion, Amendment amendment, Consumer<AdminReply> reply) {
+    private void amend(long askersVersion, Amendment amendment, String who, Consumer<AdminReply> reply) {
         MapLeader keeper = shards.first().replicas.mapLeader();
         if (keeper == null || askersVersion < self.charter().version() || !keeper.canJudge(amendment)) {
             reply.accept(NOT_HERE);
         } else {
             keeper.amend(
+                    who,
                     amendment,
                     objection -> reply.accept(
                             objection == null ? new AdminReply.Done() : new AdminReply.Refused(objection)));

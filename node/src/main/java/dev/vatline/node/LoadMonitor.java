@@ -19,7 +19,7 @@ final class LoadMonitor {
     private final LoadHistory history;
 
     /** @param isOn if not, it reports no load, and so nothing is moved off this node because of load */
-    LoadMonitor(Machine machine, Shards shards, boolean isOn) {
+    LoadMonitor(NodeEnvironment machine, Shards shards, boolean isOn) {
         this.shards = shards;
         this.isOn = isOn;
         control = machine.control();
@@ -53,7 +53,7 @@ final class LoadMonitor {
         });
     }
 
-    private static Map<Integer, BusyShare> work(Shard shard) {
+    private static Map<Integer, BusyShare> work(NodeLoop shard) {
         Map<Integer, BusyShare> work = new HashMap<>();
         shard.replicas
                 .drivers()

@@ -7,8 +7,11 @@ import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.AdminRouter;
+import dev.vatline.node.admin.Administration;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.audit.OverrideEntries;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.client.ClientAcceptor;
@@ -31,7 +34,7 @@ import dev.vatline.node.replica.Leaders;
 import dev.vatline.node.replica.LostHistories;
 import dev.vatline.node.replica.ReplicaHost;
 import dev.vatline.node.telemetry.Recorder;
-import dev.vatline.node.telemetry.Span;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.Accepted;
 import dev.vatline.platform.Acceptor;
 import dev.vatline.platform.Connection;
@@ -41,21 +44,22 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.Topology;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One process of a cluster. It does no I/O of its own and starts no thread: all of that is in its {@link Machine}, so the
+ * One process of a cluster. It does no I/O of its own and starts no thread: all of that is in its {@link NodeEnvironment}, so the
  * same code runs in production and in the simulator.
  *
- * <p>Each loop has a {@link Shard}, with its own replicas, clients and routes. The first loop also has what there is only
+ * <p>Each loop has a {@link NodeLoop}, with its own replicas, clients and routes. The first loop also has what there is only
  * one of: the {@link MapSync}, the comparison of clocks, and the {@link AdminRouter} and {@link AdminHandler}.
  */
 public final class Node implements Acceptor {
     private final Self self;
-    private final Machine machine;
+    private final NodeEnvironment machine;
     private final Loop firstLoop;
     private final ControlPath control;
     private final Shards shards;
@@ -63,12 +67,13 @@ public final class Node implements Acceptor {
     private final MapSync map;
     private final TokenCheck tokens;
     private final AdminRouter adminRouter;
+    private final OverrideEntries overrides;
     private final AdminHandler adminHandler;
     private final ClientAcceptor clients;
     private final ClusterTime time;
     private final ClockComparison clocks;
 
-    private Node(Self self, Tuning tuning, Machine machine, KernelOpener opener, Consumer<Throwable> bugs) {
+    private Node(Self self, Tuning tuning, NodeEnvironment machine, KernelOpener opener, Consumer<Throwable> bugs) {
         this.self = self;
         this.machine = machine;
         firstLoop = machine.loops().getFirst();
@@ -76,11 +81,11 @@ public final class Node implements Acceptor {
         time = new ClusterTime(firstLoop);
         control = new ControlPath(machine.control(), self, machine.dialer(), seeds.split(), this::takeFromControl);
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
-        var options =
-                new PeerRouter.Options(tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts());
+        var options = new PeerRouter.Options(
+                tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts(), tuning.runsAhead());
         shards = new Shards(IntStream.range(0, machine.loops().size())
                 .mapToObj(number ->
-                        new Shard(number, self, machine, options, control, leaders, seeds.split(), new FromShards()))
+                        new NodeLoop(number, self, machine, options, control, leaders, seeds.split(), new FromShards()))
                 .toList());
 
         load = new LoadMonitor(machine, shards, tuning.balances());
@@ -88,7 +93,8 @@ public final class Node implements Acceptor {
         map = new MapSync(firstLoop, self, machine.storage(), peers, tuning.checkInMillis(), new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), seeds.nextLong());
-        adminHandler = new AdminHandler(self, shards, adminRouter, opener.vatLog(), this::report);
+        overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);
+        adminHandler = new AdminHandler(self, shards, adminRouter, overrides, opener.vatLog(), this::report);
         clocks = new ClockComparison(firstLoop, self, peers.channels(), time, this::timeBecameKnown);
         clients = new ClientAcceptor(
                 self,
@@ -109,14 +115,17 @@ public final class Node implements Acceptor {
             String name,
             Charter founding,
             Tuning tuning,
-            Machine machine,
+            NodeEnvironment machine,
             Function<Topology, KernelOpener> opener,
             Consumer<Throwable> bugs) {
         Self self = new Self(name, MapSync.load(machine.storage(), founding));
         Node node = new Node(self, tuning, machine, opener.apply(self), bugs);
-        node.shards.tell(Shard::start);
+        node.shards.tell(NodeLoop::start);
         node.firstLoop.execute(node.map::start);
-        node.firstLoop.execute(node.clocks::start);
+        node.firstLoop.execute(() -> {
+            node.clocks.start();
+            node.overrides.start();
+        });
         node.control.start();
         node.load.start();
         return node;
@@ -173,13 +182,22 @@ public final class Node implements Acceptor {
         firstLoop.execute(() -> adminRouter.handle(request, reply));
     }
 
+    /** The same as {@link #administer}. Nothing is asked twice. */
+    public Administration administration() {
+        return (request, _) -> {
+            var reply = new CompletableFuture<AdminReply>();
+            administer(request, reply::complete);
+            return reply;
+        };
+    }
+
     /**
      * Sets up tracing.
      *
      * @param oneIn of the requests that come with no context, or zero for none
      * @param exporter gets each span on the loop that committed it, and must not block
      */
-    public void trace(int oneIn, Consumer<Span> exporter) {
+    public void trace(int oneIn, Consumer<TraceSpan> exporter) {
         shards.tell(shard -> shard.tracer.configure(oneIn, exporter));
     }
 
@@ -224,13 +242,13 @@ public final class Node implements Acceptor {
     }
 
     private void takeFromControl(Sender sender, PeerMessage.ForGroup message) {
-        Shard owner = shards.of(message.group());
+        NodeLoop owner = shards.of(message.group());
         owner.loop.execute(() -> owner.take(sender, message));
     }
 
-    private final class FromShards implements Shard.Outlet {
+    private final class FromShards implements NodeLoop.Outlet {
         @Override
-        public Shard ownerOf(int group) {
+        public NodeLoop ownerOf(int group) {
             return shards.of(group);
         }
 
@@ -265,6 +283,11 @@ public final class Node implements Acceptor {
         }
 
         @Override
+        public void amend(Amendment amendment, Runnable then) {
+            administer(new AdminRequest.Amend(amendment), _ -> then.run());
+        }
+
+        @Override
         public boolean mayFound(Charter charter, int group) {
             return map.mayFound(charter, group);
         }
@@ -273,12 +296,12 @@ public final class Node implements Acceptor {
     private final class FromMap implements MapSync.Listener {
         @Override
         public void charterChanged() {
-            shards.tell(Shard::charterChanged);
+            shards.tell(NodeLoop::charterChanged);
         }
 
         @Override
         public void discard(int group) {
-            Shard owner = shards.of(group);
+            NodeLoop owner = shards.of(group);
             owner.loop.execute(() -> owner.replicas.discard(group));
         }
 
@@ -304,7 +327,7 @@ public final class Node implements Acceptor {
 
         @Override
         public void shed(ShedOrder order) {
-            Shard owner = shards.of(order.kernel());
+            NodeLoop owner = shards.of(order.kernel());
             owner.loop.execute(() -> owner.shed(order));
         }
     }
@@ -346,6 +369,7 @@ public final class Node implements Acceptor {
         @Override
         public void started(PeerMessage.Leader leader) {
             shards.tell(shard -> shard.peers.announce(leader));
+            firstLoop.execute(() -> map.started(leader.group()));
         }
 
         @Override

@@ -37,9 +37,9 @@ public final class NodeMain {
         CheckpointTrial trial = CheckpointTrial.start(config.data());
         try (NodeProcess process = NodeProcess.start(config)) {
             Runtime.getRuntime().addShutdownHook(new Thread(process::close, "vatline-stop"));
-            trial.require();
             var over = new CompletableFuture<Optional<String>>();
             process.node().requireRegion(config.region(), why -> over.complete(Optional.of(why)));
+            trial.require();
             process.node().whenRemoved(() -> over.complete(Optional.empty()));
             over.join().ifPresent(why -> {
                 throw new IllegalStateException(why);

@@ -59,9 +59,14 @@ public final class NodeProcess implements AutoCloseable {
         for (int number = 0; number < config.threads(); number++) {
             loops.add(NettyLoop.start("vatline-loop-" + number));
         }
+        if (folder.storage().groups().isEmpty()) {
+            LOG.warn(
+                    "{} has no data: this node is new, or has lost its disk. If every node is so, they found a NEW, EMPTY cluster",
+                    config.data());
+        }
         Charter founding = config.founding();
         int replicas = founding.layout().replicas() * founding.layout().kernelsPerNode();
-        Machine machine = new Machine(
+        NodeEnvironment machine = new NodeEnvironment(
                 List.<Loop>copyOf(loops),
                 control,
                 network,
@@ -75,6 +80,7 @@ public final class NodeProcess implements AutoCloseable {
         Tuning tuning = config.tuning()
                 .forHeap(Runtime.getRuntime().maxMemory(), founding.layout().kernelsPerNode());
         node = Node.start(config.name(), founding, tuning, machine, map -> opener(map, programs), _ -> {});
+        new CycleCollector(node, loops.getFirst(), config.collectCyclesMillis()).start();
         exporter = exporter(config);
         node.trace(config.tracing().oneIn(), exporter == null ? _ -> {} : exporter::offer);
         try {

@@ -7,22 +7,22 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** A node's shards, one for each loop, and the ways to reach them from any loop. */
-record Shards(List<Shard> all) {
-    Shard first() {
+record Shards(List<NodeLoop> all) {
+    NodeLoop first() {
         return all.getFirst();
     }
 
-    Shard of(int group) {
+    NodeLoop of(int group) {
         return all.get(Charter.loopOf(group, all.size()));
     }
 
     /** Runs a task on every shard's loop. */
-    void tell(Consumer<Shard> task) {
+    void tell(Consumer<NodeLoop> task) {
         all.forEach(shard -> shard.loop.execute(() -> task.accept(shard)));
     }
 
     /** The same, and gives their results to {@code then} on the first. */
-    <T> void ask(BiConsumer<Shard, Consumer<T>> task, Consumer<List<T>> then) {
+    <T> void ask(BiConsumer<NodeLoop, Consumer<T>> task, Consumer<List<T>> then) {
         List<T> results = new ArrayList<>();
         Consumer<T> gather = result -> first().loop.execute(() -> {
             results.add(result);

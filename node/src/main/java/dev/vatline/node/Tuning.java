@@ -14,6 +14,7 @@ import dev.vatline.node.peer.Crowding;
  * @param crowd when a node has its neighbours gather its packets. Only tests change it.
  * @param balances whether it reports its load, so that work can be moved off it
  * @param diverts whether it goes round a cut through a third region. Only tests change it.
+ * @param runsAhead whether its kernels send to their neighbours before a commit that crosses regions
  */
 public record Tuning(
         Settings kernel,
@@ -24,7 +25,8 @@ public record Tuning(
         int maxClients,
         Crowding.Threshold crowd,
         boolean balances,
-        boolean diverts) {
+        boolean diverts,
+        boolean runsAhead) {
     public static final Tuning DEFAULT = new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, true, 10_000);
 
     private static final int HEAP_BYTES_PER_CLIENT = 48 << 10;
@@ -45,6 +47,7 @@ public record Tuning(
                 maxClients,
                 Crowding.Threshold.DEFAULT,
                 true,
+                true,
                 true);
     }
 
@@ -58,7 +61,8 @@ public record Tuning(
                 maxClients,
                 threshold,
                 balances,
-                diverts);
+                diverts,
+                runsAhead);
     }
 
     public Tuning with(Settings settings) {
@@ -71,21 +75,64 @@ public record Tuning(
                 maxClients,
                 crowd,
                 balances,
-                diverts);
+                diverts,
+                runsAhead);
     }
 
     public Tuning withDeadAfterMillis(long millis) {
-        return new Tuning(kernel, checkInMillis, millis, warmNodes, secondCopies, maxClients, crowd, balances, diverts);
+        return new Tuning(
+                kernel,
+                checkInMillis,
+                millis,
+                warmNodes,
+                secondCopies,
+                maxClients,
+                crowd,
+                balances,
+                diverts,
+                runsAhead);
     }
 
     public Tuning withBalancing(boolean isOn) {
         return new Tuning(
-                kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, isOn, diverts);
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                warmNodes,
+                secondCopies,
+                maxClients,
+                crowd,
+                isOn,
+                diverts,
+                runsAhead);
+    }
+
+    public Tuning withRunningAhead(boolean isOn) {
+        return new Tuning(
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                warmNodes,
+                secondCopies,
+                maxClients,
+                crowd,
+                balances,
+                diverts,
+                isOn);
     }
 
     public Tuning withoutDiversions() {
         return new Tuning(
-                kernel, checkInMillis, deadAfterMillis, warmNodes, secondCopies, maxClients, crowd, balances, false);
+                kernel,
+                checkInMillis,
+                deadAfterMillis,
+                warmNodes,
+                secondCopies,
+                maxClients,
+                crowd,
+                balances,
+                false,
+                runsAhead);
     }
 
     /** With the limits on memory that fit this heap. */
@@ -99,6 +146,7 @@ public record Tuning(
                 (int) Math.min(maxClients, heapBytes / HEAP_BYTES_PER_CLIENT),
                 crowd,
                 balances,
-                diverts);
+                diverts,
+                runsAhead);
     }
 }

@@ -23,7 +23,6 @@ import java.util.function.Consumer;
 
 /** Carries out one kernel's orders to give vats away, and tells of every vat that leaves it, for whatever reason. */
 final class VatShedder {
-    /** It starts with one move a second and doubles that, so that a node that has just started compiles under a light load. */
     private static final int MOST_AT_ONCE = 32;
 
     /** A vat that was asked and has stayed cannot move, or not then. It is passed over for this long. */
@@ -42,7 +41,8 @@ final class VatShedder {
     private final Map<Way, Departures> untold = new LinkedHashMap<>();
     private long askedMillis;
     private String reason = "";
-    private int atOnce;
+    private double sharePerSecond;
+    private double allowedShare;
 
     VatShedder(KernelDriver driver, Loop loop, Consumer<ListedMove> log) {
         this.driver = driver;
@@ -59,7 +59,8 @@ final class VatShedder {
         driver.tell(kernel ->
                 chosen.addAll(VatChoice.of(order, kernel.busiestVats(Integer.MAX_VALUE), asked, this::savedBytes)));
         reason = order.reason();
-        atOnce = 1;
+        sharePerSecond = chosen.stream().mapToDouble(VatChoice::share).sum() / ShedOrder.SECONDS;
+        allowedShare = 0;
         tick();
     }
 
@@ -73,19 +74,21 @@ final class VatShedder {
 
     private long savedBytes(long vat) {
         return driver.kernel().examine(Query.of(Range.row(Space.SAVED_SIZES, vat, 0))).facts().stream()
-                .mapToLong(fact -> fact instanceof Fact.Sizes sizes ? sizes.bytes() : 0)
+                .mapToLong(fact ->
+                        fact instanceof Fact.Sizes sizes ? sizes.totals().bytes() : 0)
                 .sum();
     }
 
     private void askMore(Kernel kernel) {
         long underWay = kernel.moves().stream().filter(move -> !move.hasMoved()).count();
-        for (long count = underWay; count < atOnce && !chosen.isEmpty(); count++) {
+        allowedShare = Math.min(allowedShare, 0) + sharePerSecond;
+        for (long count = underWay; count < MOST_AT_ONCE && allowedShare > 0 && !chosen.isEmpty(); count++) {
             VatChoice choice = chosen.remove();
+            allowedShare -= choice.share();
             askedMillis = asked.isEmpty() ? loop.steadyMillis() : askedMillis;
             asked.add(choice.vat());
             kernel.askToMove(choice.vat(), choice.to());
         }
-        atOnce = Math.min(MOST_AT_ONCE, 2 * atOnce);
     }
 
     private void noteDepartures(List<VatMove> departed) {

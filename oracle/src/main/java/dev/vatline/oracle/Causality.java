@@ -38,7 +38,7 @@ final class Causality {
             }
         }
         for (Facts.At<Event.Told> at : facts.tellings) {
-            if (!facts.isCut(at.event().result())) {
+            if (!facts.isBreak(at)) {
                 graph.linkResolutions(at.event().promise(), at.step());
             }
         }

@@ -16,14 +16,16 @@ final class Deliveries {
                         "{0} was delivered, but no committed turn sent it",
                         at.event().message()));
             } else {
-                compare(facts, sent.event(), at.event(), violations);
+                compare(facts, sent.event(), at, violations);
             }
         }
         for (Facts.At<Event.Sent> at : facts.sends.values()) {
             String message = at.event().message();
             if (!facts.deliveries.containsKey(message) && !facts.throwers.containsKey(message)) {
                 Ref object = facts.follow(at.event().target()).object();
-                if (object != null && !facts.mayHaveEnded(object) && !facts.mayBreak()) {
+                if (object != null
+                        && !facts.mayHaveEnded(object)
+                        && !facts.mayBreak(at, at.event().target())) {
                     violations.accept(Violation.of(Rule.EXACTLY_ONCE, "{0} never reached {1}", message, object));
                 }
             }
@@ -31,7 +33,8 @@ final class Deliveries {
     }
 
     private static void compare(
-            Facts facts, Event.Sent sent, Event.Delivered delivered, Consumer<Violation> violations) {
+            Facts facts, Event.Sent sent, Facts.At<Event.Delivered> at, Consumer<Violation> violations) {
+        Event.Delivered delivered = at.event();
         Facts.Chain chain = facts.follow(sent.target());
         if (!delivered.object().equals(chain.object())) {
             violations.accept(Violation.of(
@@ -41,7 +44,7 @@ final class Deliveries {
                     delivered.object(),
                     sent.target()));
         }
-        if (!facts.match(sent.arguments(), delivered.arguments())) {
+        if (!facts.match(at, sent.arguments(), delivered.arguments())) {
             violations.accept(Violation.of(Rule.RIGHT_RESULT, "{0} arrived with other arguments", sent.message()));
         }
         for (Ref promise : chain.promises()) {

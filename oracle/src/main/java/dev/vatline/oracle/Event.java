@@ -1,6 +1,7 @@
 package dev.vatline.oracle;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Event {
     /** The vat made an object or a promise. Calls on the object may fail only if this vat has {@link Ended}. */
     record Created(Ref ref) implements Event {}
+
+    /** The resolver of a promise that the vat has made. */
+    record Decides(Ref resolver, Ref promise) implements Event {}
 
     /** The vat sent a message, under a name of its own choice that is unique in the history. */
     record Sent(
@@ -67,17 +71,23 @@ public sealed interface Event {
     record MayBeCut(String cause) implements Event {}
 
     /**
-     * Kernels are lost in this run, and their vats have {@link Ended}. Then any send may be lost or refused, and any promise
-     * or reference may break, with a cause that contains one of these texts. What follows a missing send must not run,
-     * unless its vat has let the reference go or renewed it.
+     * Kernels are lost in this run. A send that {@linkplain LossReach depends on them} may be lost or refused, and such a
+     * promise or reference may break. What follows a missing send must not run, unless the reference was let go or renewed.
+     *
+     * @param vats all that were ever on those kernels. Those that were lost with them have also {@link Ended}.
+     * @param fromMillis when they were first given up, by a sound clock
+     * @param causes texts of which the cause of such a failure contains one
      */
-    record MayBeLost(List<String> causes) implements Event {}
+    record MayBeLost(Set<String> vats, long fromMillis, List<String> causes) implements Event {}
 
     /** The vat mended a reference that a cut may have broken. */
     record Renewed(Ref ref) implements Event {}
 
     /** Money entered the system. */
     record Minted(long cents) implements Event {}
+
+    /** A call carries money, which its sender takes back unless the call has or may have run. */
+    record Paid(String message, long cents) implements Event {}
 
     /** What an account holds now. */
     record Balance(String account, long cents) implements Event {}

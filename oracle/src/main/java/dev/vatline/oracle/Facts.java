@@ -44,16 +44,17 @@ final class Facts {
     final Map<String, String> throwers = new HashMap<>();
     final Set<String> endedVats = new HashSet<>();
     final Map<Ref, String> makers = new HashMap<>();
+    final Map<Ref, Ref> promisesByResolver = new HashMap<>();
 
     boolean mayBePaced;
-    boolean mayBeCut;
-    boolean mayBeLost;
-    private final List<String> breakCauses = new ArrayList<>();
+    private final List<String> cutCauses = new ArrayList<>();
+    private final @Nullable LossReach loss;
 
     Facts(List<Step> history, Consumer<Violation> violations) {
         this.history = history;
         List<At<Event.Returned>> returns = new ArrayList<>();
         List<At<Event.Resolved>> resolves = new ArrayList<>();
+        Event.MayBeLost lost = null;
         long rank = 0;
         for (int step = 0; step < history.size(); step++) {
             for (Event event : history.get(step).events()) {
@@ -72,16 +73,11 @@ final class Facts {
                     case Event.WillThrow(String message, String cause) -> throwers.put(message, cause);
                     case Event.Created(Ref object) ->
                         makers.put(object, history.get(step).vat());
+                    case Event.Decides(Ref resolver, Ref promise) -> promisesByResolver.put(resolver, promise);
                     case Event.Ended(String vat) -> endedVats.add(vat);
                     case Event.MayBePaced _ -> mayBePaced = true;
-                    case Event.MayBeCut(String cause) -> {
-                        mayBeCut = true;
-                        breakCauses.add(cause);
-                    }
-                    case Event.MayBeLost(List<String> causes) -> {
-                        mayBeLost = true;
-                        breakCauses.addAll(causes);
-                    }
+                    case Event.MayBeCut(String cause) -> cutCauses.add(cause);
+                    case Event.MayBeLost kernels -> lost = kernels;
                     default -> {}
                 }
             }
@@ -93,6 +89,7 @@ final class Facts {
             }
         }
         pickWinners(resolves);
+        loss = lost == null ? null : new LossReach(this, lost, resolves);
     }
 
     private void add(At<Event.Sent> at, Consumer<Violation> violations) {
@@ -135,27 +132,45 @@ final class Facts {
         return new Chain(List.copyOf(promises), next);
     }
 
-    /** Whether a cut or a loss may break any reference. */
-    boolean mayBreak() {
-        return mayBeCut || mayBeLost;
+    boolean mayBeCut() {
+        return !cutCauses.isEmpty();
     }
 
-    boolean isCut(Result result) {
-        return result instanceof Result.Failure failure && breakCauses.stream().anyMatch(failure.cause()::contains);
+    boolean mayBeLost() {
+        return loss != null;
     }
 
-    /** Whether references arrived as they were sent. One that a cut has broken arrives as a promise. */
-    boolean match(List<Ref> sent, List<Ref> arrived) {
+    /** Whether lost kernels can affect a reference, as it was held in an event. */
+    boolean mayBeLost(At<?> at, Ref ref) {
+        return loss != null && loss.affects(at.step, ref);
+    }
+
+    /** Whether a cut or a loss may have broken a reference, as it was held in an event. */
+    boolean mayBreak(At<?> at, Ref ref) {
+        return mayBeCut() || mayBeLost(at, ref);
+    }
+
+    /** Whether a holder was told of a failure that a cut or a loss accounts for. */
+    boolean isBreak(At<Event.Told> at) {
+        return at.event.result() instanceof Result.Failure failure
+                && (cutCauses.stream().anyMatch(failure.cause()::contains)
+                        || (loss != null && loss.explains(at.step, at.event.promise(), failure)));
+    }
+
+    /** Whether references arrived as they were sent. One that a cut or a loss has broken arrives as a promise. */
+    boolean match(At<?> arrival, List<Ref> sent, List<Ref> arrived) {
         return sent.size() == arrived.size()
                 && IntStream.range(0, sent.size())
                         .allMatch(i -> sent.get(i).equals(arrived.get(i))
-                                || (mayBreak() && arrived.get(i).isPromise()));
+                                || (arrived.get(i).isPromise() && mayBreak(arrival, sent.get(i))));
     }
 
-    boolean match(@Nullable Result sent, Result arrived) {
-        return (sent instanceof Result.Data one && arrived instanceof Result.Data other)
-                ? one.text().equals(other.text()) && match(one.refs(), other.refs())
-                : arrived.equals(sent);
+    /** Whether a holder was told what its promise leads to. */
+    boolean isRight(At<Event.Told> at) {
+        Result end = follow(at.event.promise()).end();
+        return (end instanceof Result.Data sent && at.event.result() instanceof Result.Data told)
+                ? sent.text().equals(told.text()) && match(at, sent.refs(), told.refs())
+                : at.event.result().equals(end);
     }
 
     boolean mayHaveEnded(Ref object) {

@@ -27,7 +27,7 @@ public final class Oracle {
         Results.check(facts, violations::add);
         Waits.check(facts, violations::add);
         ParkedObjects.check(facts, violations::add);
-        checkBooks(history, facts.mayBeLost, violations);
+        checkBooks(facts, violations);
         return violations;
     }
 
@@ -56,13 +56,28 @@ public final class Oracle {
         }
     }
 
-    private static void checkBooks(List<Step> history, boolean mayBeLost, List<Violation> violations) {
+    /** Whether lost kernels may have kept a payer from learning what became of its call. */
+    private static boolean isInDoubt(Facts facts, String payment) {
+        Facts.At<Event.Sent> sent = facts.sent(payment);
+        Ref result = sent.event().result();
+        return result != null
+                && facts.mayBeLost(sent, result)
+                && facts.tellings.stream()
+                        .filter(at -> at.event().promise().equals(result))
+                        .allMatch(at -> at.event().result() instanceof Result.Failure failure
+                                && failure.certainty() == Result.Certainty.UNKNOWN);
+    }
+
+    private static void checkBooks(Facts facts, List<Violation> violations) {
         long minted = 0;
+        long inDoubt = 0;
         Map<String, Long> balances = new HashMap<>();
-        for (Step step : history) {
+        for (Step step : facts.history) {
             for (Event event : step.events()) {
                 if (event instanceof Event.Minted(long cents)) {
                     minted += cents;
+                } else if (event instanceof Event.Paid(String message, long cents) && isInDoubt(facts, message)) {
+                    inDoubt += cents;
                 } else if (event instanceof Event.Balance(String account, long cents)) {
                     balances.put(account, cents);
                 } else if (event instanceof Event.Counted(String table, long entries, long limit) && entries > limit) {
@@ -74,7 +89,7 @@ public final class Oracle {
             }
         }
         long held = balances.values().stream().mapToLong(Long::longValue).sum();
-        if (mayBeLost ? held > minted : held != minted) {
+        if (held > minted || held < minted - inDoubt) {
             violations.add(Violation.of(Rule.MONEY, "{0} cents were minted, and accounts hold {1}", minted, held));
         }
     }

@@ -2,14 +2,15 @@ package dev.vatline.oracle;
 
 import dev.vatline.oracle.Violation.Rule;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * E-order: send order, forks, and resolution as a fork.
@@ -18,17 +19,46 @@ import java.util.function.Predicate;
  * one object, so the whole set can be summed up by the one that was delivered last.
  */
 final class Order {
-    /** The message of a past that was delivered last, and one that was never delivered, or nothing. */
-    private record Past(String message, long rank, String missing) {
-        static final Past EMPTY = new Past("", 0, "");
+    /**
+     * The message of a past that was delivered last, and those that were never delivered.
+     *
+     * @param renewed the objects that its givers had renewed. A settled promise takes along its giver's references to what
+     *     is in its value, and those no longer follow the resolver's lost sends.
+     */
+    private record Past(String message, long rank, Set<String> missing, Set<Ref> renewed) {
+        static final Past EMPTY = new Past("", 0, Set.of(), Set.of());
 
         Past and(Past other) {
             Past later = other.rank > rank ? other : this;
-            return new Past(later.message, later.rank, missing.isEmpty() ? other.missing : missing);
+            return new Past(later.message, later.rank, union(missing, other.missing), union(renewed, other.renewed));
+        }
+
+        Past withRenewed(Set<Ref> more) {
+            return new Past(message, rank, missing, union(renewed, more));
+        }
+
+        /** This past of a value, as it reaches the holder of a promise whose own past is given. */
+        Past through(Past promise, @Nullable Ref object) {
+            Past past = object != null && promise.renewed.contains(object) ? withoutMissing() : this;
+            return past.withRenewed(promise.renewed);
         }
 
         Past withoutMissing() {
-            return new Past(message, rank, "");
+            return without(missing);
+        }
+
+        Past without(Set<String> givenUp) {
+            Set<String> rest = new HashSet<>(missing);
+            return rest.removeAll(givenUp) ? new Past(message, rank, rest, renewed) : this;
+        }
+
+        private static <T> Set<T> union(Set<T> some, Set<T> more) {
+            if (some.containsAll(more)) {
+                return some;
+            }
+            Set<T> both = new HashSet<>(some);
+            both.addAll(more);
+            return both;
         }
     }
 
@@ -48,7 +78,17 @@ final class Order {
         /** A reference on which a send was refused stays broken until it is renewed or let go. */
         final Map<Ref, String> refused = new HashMap<>();
 
+        final Set<Ref> renewed = new HashSet<>();
+        /** The lost messages that its references followed when it renewed them. Another copy does not bring those back. */
+        final Set<String> givenUp = new HashSet<>();
+
         final List<Ref> touched = new ArrayList<>();
+
+        void renew(Ref object, Predicate<Ref> leadsThere) {
+            renewed.add(object);
+            pasts.forEach((ref, past) -> givenUp.addAll(leadsThere.test(ref) ? past.missing : Set.of()));
+            forgive(leadsThere);
+        }
 
         /** Stops waiting for the missing messages of the references that pass a test. */
         void forgive(Predicate<Ref> which) {
@@ -56,16 +96,20 @@ final class Order {
             ownSends.replaceAll((ref, past) -> which.test(ref) ? past.withoutMissing() : past);
         }
 
+        boolean hasMissingSend(Ref ref) {
+            return !ownSends.getOrDefault(ref, Past.EMPTY).missing.isEmpty();
+        }
+
         boolean holds(Ref ref) {
             return holders.containsKey(ref) || told.containsValue(ref);
         }
 
         Past pastOf(Ref ref) {
-            return pasts.getOrDefault(told.getOrDefault(ref, ref), Past.EMPTY);
+            return pasts.getOrDefault(told.getOrDefault(ref, ref), Past.EMPTY).withRenewed(renewed);
         }
 
         void extend(Ref ref, Past past) {
-            pasts.merge(told.getOrDefault(ref, ref), past, Past::and);
+            pasts.merge(told.getOrDefault(ref, ref), past.without(givenUp), Past::and);
             touched.add(ref);
         }
 
@@ -97,13 +141,12 @@ final class Order {
     private final Consumer<Violation> violations;
     private final Map<String, View> views = new HashMap<>();
     private final Map<Event, Fork> forks = new HashMap<>();
-
-    /** Objects that some vat has renewed. It may hold or pass a settled promise that no longer follows its resolver's lost sends. */
-    private final Set<Ref> renewed = new HashSet<>();
+    private final Set<Event.Told> rightTellings = new HashSet<>();
 
     private Order(Facts facts, Consumer<Violation> violations) {
         this.facts = facts;
         this.violations = violations;
+        facts.tellings.stream().filter(facts::isRight).forEach(at -> rightTellings.add(at.event()));
     }
 
     static void check(Facts facts, List<Step> inCausalOrder, Consumer<Violation> violations) {
@@ -112,7 +155,7 @@ final class Order {
             View view = order.views.computeIfAbsent(step.vat(), _ -> new View());
             step.events().forEach(event -> order.apply(view, event));
             view.endTurn();
-            if (facts.mayBeLost) {
+            if (facts.mayBeLost()) {
                 view.forgive(ref -> !view.holds(ref));
             }
         }
@@ -130,15 +173,17 @@ final class Order {
             case Event.Holds(Ref holder, List<Ref> refs) ->
                 view.hold(
                         holder.name(),
-                        facts.mayBeLost
+                        facts.mayBeLost()
                                 ? refs
                                 : refs.stream().filter(Ref::isPromise).toList());
             case Event.Awaited awaited -> view.hold(awaited.id(), awaited.promises());
             case Event.Woken(String id, List<Ref> _) -> view.hold(id, List.of());
             case Event.Renewed(Ref ref) -> {
-                Optional.ofNullable(facts.follow(ref).object()).ifPresent(renewed::add);
                 view.refused.clear();
-                view.forgive(_ -> facts.mayBeLost);
+                Ref object = facts.follow(ref).object();
+                if (facts.mayBeLost() && object != null) {
+                    view.renew(object, held -> object.equals(facts.follow(held).object()));
+                }
             }
             case Event.Cancelled(String id) -> view.hold(id, List.of());
             default -> {}
@@ -157,12 +202,14 @@ final class Order {
         if (refused != null && delivery != null) {
             violations.accept(Violation.of(Rule.ORDER, "{0} ran although {1} was refused", sent.message(), refused));
         }
-        if (isMissing && facts.mayBeCut) {
+        if (isMissing && facts.mayBeCut()) {
             view.refused.put(sent.target(), sent.message());
             view.touched.add(sent.target());
-        } else if (isMissing || delivery != null) {
-            Past own =
-                    delivery == null ? new Past("", 0, sent.message()) : new Past(sent.message(), delivery.rank(), "");
+        } else if (delivery != null || (isMissing && (facts.mayBeLost() || !view.hasMissingSend(sent.target())))) {
+            // Only a renewal tells missing messages apart, so otherwise the first stands for all.
+            Past own = delivery == null
+                    ? new Past("", 0, Set.of(sent.message()), Set.of())
+                    : new Past(sent.message(), delivery.rank(), Set.of(), Set.of());
             view.extend(sent.target(), own);
             view.ownSends.merge(sent.target(), own, Past::and);
         }
@@ -176,9 +223,9 @@ final class Order {
         if (sent == null || at == null || fork == null) {
             return; // a message from nowhere, which Deliveries reports
         }
-        Past before = fork.target.and(sentByResolvers(facts.follow(sent.event().target())));
+        Past before = withResolvers(fork.target, facts.follow(sent.event().target()));
         if (before.rank >= at.rank() || !before.missing.isEmpty()) {
-            String ahead = before.missing.isEmpty() ? before.message : before.missing;
+            String ahead = before.missing.isEmpty() ? before.message : Collections.min(before.missing);
             violations.accept(Violation.of(
                     Rule.ORDER, "{0} overtook {1} at {2}", delivered.message(), ahead, delivered.object()));
         }
@@ -187,15 +234,25 @@ final class Order {
 
     private void tell(View view, Event.Told told) {
         Facts.Chain chain = facts.follow(told.promise());
-        if (!facts.match(chain.end(), told.result())) {
+        if (!rightTellings.contains(told)) {
             return; // a failure, which orders nothing, or a wrong result, which Results reports
         }
         if (told.result() instanceof Result.Reference(Ref object)) {
-            Past past = view.pastOf(told.promise()).and(sentByResolvers(chain));
+            Past past = withResolvers(view.pastOf(told.promise()), chain);
             view.told.put(told.promise(), object);
             view.extend(told.promise(), past);
         } else {
-            receive(view, told.result().refs(), forkAt(chain.promises().getLast()));
+            Past holders = view.pastOf(told.promise());
+            for (Ref promise : chain.promises().subList(0, chain.promises().size() - 1)) {
+                holders = forkAt(promise).passed.stream().reduce(holders, Past::and);
+            }
+            List<Ref> refs = told.result().refs();
+            List<Past> passed = forkAt(chain.promises().getLast()).passed;
+            for (int i = 0; i < Math.min(refs.size(), passed.size()); i++) {
+                view.extend(
+                        refs.get(i),
+                        passed.get(i).through(holders, facts.follow(refs.get(i)).object()));
+            }
         }
     }
 
@@ -205,14 +262,17 @@ final class Order {
         }
     }
 
-    private Past sentByResolvers(Facts.Chain chain) {
-        Past past = Past.EMPTY;
+    /** A holder's past of a reference, and what each resolver on the way to its object had sent. */
+    private Past withResolvers(Past holders, Facts.Chain chain) {
+        Past past = holders;
         if (chain.object() != null) {
             for (Ref promise : chain.promises()) {
-                past = forkAt(promise).passed.stream().reduce(past, Past::and);
+                for (Past resolvers : forkAt(promise).passed) {
+                    past = past.and(resolvers.through(past, chain.object()));
+                }
             }
         }
-        return facts.mayBeLost && renewed.contains(chain.object()) ? past.withoutMissing() : past;
+        return past;
     }
 
     private Fork forkAt(Ref promise) {

@@ -15,6 +15,7 @@ public record Renaming(Map<Ref, Ref> commonNames) {
     private Event event(Event event) {
         return switch (event) {
             case Event.Created(Ref ref) -> new Event.Created(ref(ref));
+            case Event.Decides(Ref resolver, Ref promise) -> new Event.Decides(ref(resolver), ref(promise));
             case Event.Sent(String message, Ref target, List<Ref> arguments, Ref result) ->
                 new Event.Sent(message, ref(target), refs(arguments), result == null ? null : ref(result));
             case Event.Delivered(String message, Ref object, List<Ref> arguments, List<Ref> untold) ->

@@ -18,13 +18,13 @@ final class Results {
             String vat = facts.stepOf(at).vat();
             Result end = facts.follow(told.promise()).end();
             if (told.result() instanceof Result.Failure failure
-                    && (end == null || end instanceof Result.Failure || facts.isCut(failure))) {
+                    && (end == null || end instanceof Result.Failure || facts.isBreak(at))) {
                 String cause = firstCause(facts, told.promise());
-                if (cause != null && !facts.isCut(failure) && !cause.equals(failure.cause())) {
+                if (cause != null && !facts.isBreak(at) && !cause.equals(failure.cause())) {
                     violations.accept(wrong(vat, told, cause));
                 }
                 Event.Sent call = facts.callsByResult.get(told.promise());
-                if (call != null && !truths(facts, call).contains(failure.certainty())) {
+                if (call != null && !truths(facts, at, call).contains(failure.certainty())) {
                     violations.accept(Violation.of(
                             Rule.RIGHT_RESULT,
                             "{0} was told through {1} that {2} is {3}, not {4}",
@@ -32,9 +32,9 @@ final class Results {
                             told.promise(),
                             call.message(),
                             failure,
-                            truths(facts, call)));
+                            truths(facts, at, call)));
                 }
-            } else if (!facts.match(end, told.result())) {
+            } else if (!facts.isRight(at)) {
                 violations.accept(wrong(vat, told, end == null ? "broken" : end));
             }
         }
@@ -51,14 +51,14 @@ final class Results {
     }
 
     /** What a failure of this call may say. */
-    private static Set<Certainty> truths(Facts facts, Event.Sent call) {
+    private static Set<Certainty> truths(Facts facts, Facts.At<Event.Told> at, Event.Sent call) {
         Ref object = facts.follow(call.target()).object();
-        boolean ended = facts.mayBeLost || (object != null && facts.mayHaveEnded(object));
+        boolean ended = facts.mayBeLost(at, at.event().promise()) || (object != null && facts.mayHaveEnded(object));
         if (facts.deliveries.containsKey(call.message())) {
             return EnumSet.of(Certainty.THREW, Certainty.UNKNOWN);
         }
         if (object != null && facts.throwers.containsKey(call.message())) {
-            return ended || facts.mayBreak() ? EnumSet.allOf(Certainty.class) : EnumSet.of(Certainty.THREW);
+            return ended || facts.mayBeCut() ? EnumSet.allOf(Certainty.class) : EnumSet.of(Certainty.THREW);
         }
         return ended ? EnumSet.of(Certainty.NOT_RUN, Certainty.UNKNOWN) : EnumSet.of(Certainty.NOT_RUN);
     }

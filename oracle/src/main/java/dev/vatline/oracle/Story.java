@@ -61,6 +61,7 @@ public final class Story {
     private static String describe(Event event) {
         return switch (event) {
             case Event.Created(Ref object) -> "makes " + object;
+            case Event.Decides(Ref resolver, Ref promise) -> "has " + resolver + " to resolve " + promise;
             case Event.Sent sent ->
                 "sends " + sent.message() + " on " + sent.target() + with(sent.arguments())
                         + (sent.result() == null ? "" : " for " + sent.result());
@@ -78,10 +79,11 @@ public final class Story {
             case Event.Cancelled(String id) -> "cancels " + id;
             case Event.Ended(String vat) -> "ends " + vat;
             case Event.MayBePaced _ -> "lowers the soft limit";
-            case Event.MayBeLost _ -> "will abandon kernels";
+            case Event.MayBeLost loss -> "abandoned the kernels of " + loss.vats() + " from " + loss.fromMillis();
             case Event.MayBeCut _ -> "lowers the hard cap";
             case Event.Parked(String id, Ref object) -> "has " + id + " parked at " + object;
             case Event.Renewed(Ref ref) -> "renews " + ref;
+            case Event.Paid(String message, long cents) -> "pays " + cents + " cents by " + message;
             case Event.Minted(long cents) -> "mints " + cents;
             case Event.Balance(String account, long cents) -> "has " + cents + " cents in " + account;
             case Event.Counted(String table, long entries, long _) -> "counts " + entries + " in " + table;

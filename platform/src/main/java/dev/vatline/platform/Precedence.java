@@ -4,6 +4,7 @@ package dev.vatline.platform;
 public enum Precedence {
     /** A node that shares a log with the listener. */
     REPLICA,
+    /** Any other node, or an operator, who must get through a storm of clients too. */
     NODE,
     CLIENT
 }

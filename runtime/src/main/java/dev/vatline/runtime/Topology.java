@@ -19,6 +19,16 @@ public interface Topology {
         return false;
     }
 
+    /** The kernel that one has been merged into, or itself. */
+    default int successorOf(int kernel) {
+        return kernel;
+    }
+
+    /** The kernel that takes the place of one that is being retired or has been, or itself. */
+    default int destinationOf(int kernel) {
+        return kernel;
+    }
+
     /** A cluster that never grows, in which every kernel holds a part of the directory. */
     static Topology fixed(List<String> regions) {
         record Fixed(int shards, List<String> regions) implements Topology {}

@@ -46,7 +46,7 @@ public final class VatRuntime {
     }
 
     /** The code above one kernel. It caches that kernel's rows, so each opening of the kernel needs a new one. */
-    public Programs programs(int kernel, Settings settings) {
+    public Programs programs(Settings settings) {
         Programs programs =
                 new KernelPrograms(topology, classPath, cache, Duration.ofMillis(settings.idempotencyMillis()));
         Programs logged = TurnLog.around(runaways.around(programs), log);

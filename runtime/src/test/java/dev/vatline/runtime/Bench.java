@@ -54,7 +54,7 @@ public final class Bench implements Delivery {
 
     public static Bench onClassPath() {
         return new Bench(new VatRuntime(Topology.fixed(List.of("east")), Bench.class.getClassLoader())
-                .programs(0, Settings.DEFAULT)::run);
+                .programs(Settings.DEFAULT)::run);
     }
 
     /** For making the values that a test sends, and reading those that it gets. */

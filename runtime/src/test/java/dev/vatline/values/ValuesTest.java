@@ -240,7 +240,7 @@ class ValuesTest {
     @Test
     void aPromiseIsNeverEqualToItsValue() {
         Account object = References.proxy(fresh(Names.Kind.OBJECT), Account.class);
-        Handle promise = fresh(Names.Kind.PROMISE);
+        NameHandle promise = fresh(Names.Kind.PROMISE);
         Account pending = References.proxy(promise, Account.class);
         assertThat(Promise.of(pending).isSettled()).isFalse();
         bench.settle(
@@ -356,7 +356,7 @@ class ValuesTest {
         assertThat(refused).isGreaterThan(50_000);
     }
 
-    private Handle fresh(Names.Kind kind) {
+    private NameHandle fresh(Names.Kind kind) {
         return scope.handle(bench.fresh(kind));
     }
 

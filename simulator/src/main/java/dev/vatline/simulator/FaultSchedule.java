@@ -6,6 +6,7 @@ import dev.vatline.node.charter.Charter;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.simulator.consensus.CommitCheck;
 import dev.vatline.simulator.consensus.FaultAimer;
+import dev.vatline.simulator.consensus.FinalityCheck;
 import dev.vatline.simulator.consensus.Moment;
 import dev.vatline.simulator.machine.SimulatedDisk;
 import dev.vatline.simulator.network.Host;
@@ -81,7 +82,7 @@ public final class FaultSchedule {
 
     /**
      * Adds faults at the very {@linkplain Moment moments} of elections and moves, aimed at the nodes that take part. From
-     * now on the run also fails if a leader lacks what an earlier one committed.
+     * now on the run also fails if a leader lacks what an earlier one committed, or a batch is both final and dead.
      */
     public void aimAtConsensus() {
         aimAtConsensus(kinds.isEmpty() ? 0 : pick(List.of(0.0, 0.1, 0.3)));
@@ -91,11 +92,23 @@ public final class FaultSchedule {
     public void aimAtConsensus(double chance) {
         Map<Integer, FaultAimer> aimers = new HashMap<>();
         Map<Integer, CommitCheck> checks = new HashMap<>();
+        FinalityCheck finality = new FinalityCheck();
         network.tap((from, to, packet) -> {
-            if (PeerMessage.isDatagram(packet)
-                    && PeerMessage.decode(packet) instanceof PeerMessage.Replication(int group, long _, byte[] inner)) {
+            PeerMessage sent = PeerMessage.isDatagram(packet) ? PeerMessage.decode(packet) : null;
+            if (sent instanceof PeerMessage.LinkPacket link && link.earlyBatch() != PeerMessage.LinkPacket.FINAL) {
+                finality.sent(link);
+                strikeSoon(chance / 10, Moment.RAN_AHEAD, link.from(), from, to);
+            } else if (sent instanceof PeerMessage.Notice notice) {
+                finality.sent(notice);
+                if (notice.lastPossible() < Long.MAX_VALUE) {
+                    strikeSoon(chance / 2, Moment.ROLLED_BACK, notice.from(), from, to);
+                }
+            } else if (sent instanceof PeerMessage.Replication(int group, long _, byte[] inner)) {
                 Message message = Packets.decode(inner);
                 checks.computeIfAbsent(group, _ -> new CommitCheck()).sent(message);
+                if (message instanceof Message.Release release) {
+                    finality.sent(group, release);
+                }
                 aimers.computeIfAbsent(group, _ -> new FaultAimer(random))
                         .sent(message, chance)
                         .ifPresent(moment -> unlessStopped(Duration.ZERO, () -> strike(moment, group, from, to)));
@@ -112,6 +125,14 @@ public final class FaultSchedule {
             tryInject(pick(kinds), pick(world.nodes()));
             scheduleNext();
         });
+    }
+
+    /** A fault comes at once, or while the next few hops run on what was sent. */
+    private void strikeSoon(double chance, Moment moment, int group, Host from, Host to) {
+        if (chance > 0 && random.nextDouble() < chance) {
+            Duration delay = random.nextBoolean() ? Duration.ZERO : between(SHORTEST, Duration.ofMillis(100));
+            unlessStopped(delay, () -> strike(moment, group, from, to));
+        }
     }
 
     private void strike(Moment moment, int group, Host from, Host to) {

@@ -125,7 +125,7 @@ final class Fleet {
         ClusterMap map = newestMap();
         return nodes.stream()
                 .flatMap(node -> node.drivers().stream())
-                .filter(driver -> !map.kernel(driver.id()).isAbandoned())
+                .filter(driver -> !map.kernel(driver.id()).isGone())
                 .toList();
     }
 
@@ -160,11 +160,14 @@ final class Fleet {
         return drivers().stream()
                 .flatMap(driver -> driver.kernel().parkedTurns().stream())
                 .limit(MAX_TROUBLES)
-                .map(turn -> "\n  a turn is parked by %s: %s (from %s)"
+                .map(turn -> "\n  a turn is parked by %s: %s (from %s)%s"
                         .formatted(
                                 turn.failure().type(),
                                 turn.failure().message(),
-                                turn.failure().origin()))
+                                turn.failure().origin(),
+                                ("\n" + turn.failure().details())
+                                        .stripTrailing()
+                                        .replace("\n", "\n    ")))
                 .collect(Collectors.joining());
     }
 

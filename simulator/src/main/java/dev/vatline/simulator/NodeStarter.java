@@ -1,8 +1,8 @@
 package dev.vatline.simulator;
 
 import dev.vatline.kernel.turn.Programs;
-import dev.vatline.node.Machine;
 import dev.vatline.node.Node;
+import dev.vatline.node.NodeEnvironment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.telemetry.Usage;
@@ -65,7 +65,7 @@ final class NodeStarter {
         process.on(host.processor());
         List<Loop> loops =
                 Stream.generate(process::newLoop).limit(plan.kernelsPerNode).toList();
-        Machine machine = new Machine(
+        NodeEnvironment machine = new NodeEnvironment(
                 loops,
                 process.newLoop(),
                 host,
@@ -96,7 +96,7 @@ final class NodeStarter {
         logs.add(runtime.log());
         return new KernelOpener(runtime.log(), (id, rows, settings) -> {
             engine.trace().note(host + " leads kernel " + id);
-            Programs programs = calendar.watch(runtime.programs(id, settings));
+            Programs programs = calendar.watch(runtime.programs(settings));
             Programs timed = programs.runningWith(delivery -> {
                 host.processor()
                         .compute(host.processor().costs().turnNanos()

@@ -17,7 +17,7 @@ public final class MeteredWorld {
                 .regions("east")
                 .nodesPerRegion(1)
                 .replicas(1)
-                .wrapKernels((id, rows, _, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings))
+                .wrapKernels((id, rows, _, settings) -> Kernel.open(id, rows, runtime.programs(settings), settings))
                 .start();
     }
 }

@@ -15,9 +15,8 @@ final class CborReader {
 
     private final byte[] bytes;
     private int offset;
-    private Token token = Token.END;
+    private ItemKind token = ItemKind.END;
 
-    /** Where the current item starts. */
     private int start;
 
     /** The tag on the current list or fields, or zero. */
@@ -39,11 +38,11 @@ final class CborReader {
         this.bytes = bytes;
     }
 
-    Token token() {
+    ItemKind token() {
         return token;
     }
 
-    Token next() {
+    ItemKind next() {
         token = remaining == 0 ? leave() : item();
         return token;
     }
@@ -62,16 +61,21 @@ final class CborReader {
 
     /** Moves to the last token of the current item. */
     void skip() {
-        if (token == Token.LIST || token == Token.FIELDS) {
+        if (token == ItemKind.LIST || token == ItemKind.FIELDS) {
             for (int inside = depth; depth >= inside; ) {
                 next();
             }
         }
     }
 
+    /** Where the current item starts. */
+    int start() {
+        return start;
+    }
+
     /** Of the list or fields that have just started. */
     int tag() {
-        return token == Token.LIST || token == Token.FIELDS ? tag : 0;
+        return token == ItemKind.LIST || token == ItemKind.FIELDS ? tag : 0;
     }
 
     /** Whether what has just started is a set, or a map that is sorted or written as pairs. */
@@ -81,7 +85,7 @@ final class CborReader {
 
     /** Whether the fields that have just started are a map's. */
     boolean isCounted() {
-        return token == Token.FIELDS && remaining != UNTIL_BREAK;
+        return token == ItemKind.FIELDS && remaining != UNTIL_BREAK;
     }
 
     /** The text of one of the fields that have just started, or null if there is none. The reader does not move. */
@@ -93,7 +97,7 @@ final class CborReader {
         ahead.depth = 1;
         ahead.outer = new int[1];
         while (!ahead.takes(field)) {
-            if (ahead.next() != Token.TEXT || ahead.next() == Token.END) {
+            if (ahead.next() != ItemKind.TEXT || ahead.next() == ItemKind.END) {
                 return null;
             }
             ahead.skip();
@@ -104,9 +108,9 @@ final class CborReader {
     /** Copies the current item with its references numbered anew, and moves to its last token. */
     void copy(CborWriter out, LongUnaryOperator renumber) {
         int copied = start;
-        int inside = token == Token.LIST || token == Token.FIELDS ? depth : depth + 1;
+        int inside = token == ItemKind.LIST || token == ItemKind.FIELDS ? depth : depth + 1;
         for (; ; next()) {
-            if (token == Token.REFERENCE) {
+            if (token == ItemKind.REFERENCE) {
                 out.raw(Arrays.copyOfRange(bytes, copied, start));
                 out.reference(renumber.applyAsLong(argument));
                 copied = offset;
@@ -150,7 +154,7 @@ final class CborReader {
     /** As {@code next} and then {@link #text}, for a name that is likely to come again. Null if the item is not a string. */
     @Nullable
     String nextName() {
-        if (next() != Token.TEXT) {
+        if (next() != ItemKind.TEXT) {
             return null;
         }
         String name = Label.recall(bytes, start, offset);
@@ -161,7 +165,7 @@ final class CborReader {
         return name;
     }
 
-    private Token item() {
+    private ItemKind item() {
         start = offset;
         int first = nextByte();
         if (first == Cbor.BREAK && remaining == UNTIL_BREAK) {
@@ -171,10 +175,10 @@ final class CborReader {
         number = null;
         return switch (first & Cbor.MAJOR_BITS) {
             case Cbor.UNSIGNED, Cbor.NEGATIVE -> whole(first);
-            case Cbor.BYTES -> span(first, Token.BYTES);
-            case Cbor.TEXT -> span(first, Token.TEXT);
-            case Cbor.LIST -> enter(first, Token.LIST, 0);
-            case Cbor.FIELDS -> enter(first, Token.FIELDS, 0);
+            case Cbor.BYTES -> span(first, ItemKind.BYTES);
+            case Cbor.TEXT -> span(first, ItemKind.TEXT);
+            case Cbor.LIST -> enter(first, ItemKind.LIST, 0);
+            case Cbor.FIELDS -> enter(first, ItemKind.FIELDS, 0);
             case Cbor.TAG -> tagged(argument(first));
             default -> simple(first);
         };
@@ -186,22 +190,22 @@ final class CborReader {
         }
     }
 
-    private Token whole(int first) {
+    private ItemKind whole(int first) {
         long magnitude = argument(first);
         boolean isNegative = (first & Cbor.MAJOR_BITS) == Cbor.NEGATIVE;
         if (magnitude < 0) {
             return big(new BigInteger(Long.toUnsignedString(magnitude)), isNegative);
         }
         argument = isNegative ? ~magnitude : magnitude;
-        return Token.WHOLE;
+        return ItemKind.WHOLE;
     }
 
-    private Token big(BigInteger magnitude, boolean isNegative) {
+    private ItemKind big(BigInteger magnitude, boolean isNegative) {
         number = Cbor.bounded(isNegative ? magnitude.not() : magnitude);
-        return Token.WHOLE;
+        return ItemKind.WHOLE;
     }
 
-    private Token span(int first, Token kind) {
+    private ItemKind span(int first, ItemKind kind) {
         argument = argument(first);
         if (argument < 0 || argument > bytes.length - offset) {
             throw endsTooSoon();
@@ -210,7 +214,7 @@ final class CborReader {
         return kind;
     }
 
-    private Token enter(int first, Token kind, int itsTag) {
+    private ItemKind enter(int first, ItemKind kind, int itsTag) {
         tag = itsTag;
         if (depth == Cbor.MAX_DEPTH) {
             throw Cbor.tooDeep();
@@ -228,37 +232,37 @@ final class CborReader {
             if (length < 0 || length > Integer.MAX_VALUE / 2) {
                 throw endsTooSoon();
             }
-            remaining = (int) (kind == Token.FIELDS ? 2 * length : length);
+            remaining = (int) (kind == ItemKind.FIELDS ? 2 * length : length);
         }
         return kind;
     }
 
-    private Token leave() {
+    private ItemKind leave() {
         if (depth == 0) {
             throw endsTooSoon();
         }
         depth--;
         remaining = depth == 0 ? 0 : outer[depth - 1];
-        return Token.END;
+        return ItemKind.END;
     }
 
-    private Token tagged(long tag) {
+    private ItemKind tagged(long tag) {
         int first = nextByte();
         if (tag == Cbor.REFERENCE_TAG && (first & Cbor.MAJOR_BITS) == Cbor.UNSIGNED) {
             argument = argument(first);
-            return Token.REFERENCE;
+            return ItemKind.REFERENCE;
         } else if (tag == Cbor.SETTLED_NULL_TAG && first == Cbor.NULL) {
-            return Token.SETTLED_NULL;
+            return ItemKind.SETTLED_NULL;
         } else if (tag == Cbor.DECIMAL_TAG && first == (Cbor.LIST | 2)) {
             BigInteger exponent = partOfDecimal();
             // Any scale that is cut short here is beyond the limit.
             int scale = exponent.bitLength() < Short.SIZE ? -exponent.intValue() : Integer.MAX_VALUE;
             number = Cbor.bounded(new BigDecimal(partOfDecimal(), scale));
-            return Token.FRACTION;
+            return ItemKind.FRACTION;
         } else if (isCollectionTag(tag) && (first & Cbor.MAJOR_BITS) == Cbor.LIST) {
-            return enter(first, Token.LIST, (int) tag);
+            return enter(first, ItemKind.LIST, (int) tag);
         } else if ((isCollectionTag(tag) || isFormTag(tag)) && (first & Cbor.MAJOR_BITS) == Cbor.FIELDS) {
-            return enter(first, Token.FIELDS, (int) tag);
+            return enter(first, ItemKind.FIELDS, (int) tag);
         }
         return big(tag, first);
     }
@@ -271,11 +275,11 @@ final class CborReader {
         return tag > Cbor.FORM_TAG && tag <= Cbor.FORM_TAG + Cbor.MAX_FORM;
     }
 
-    private Token big(long tag, int first) {
+    private ItemKind big(long tag, int first) {
         if ((tag != Cbor.BIG_UNSIGNED_TAG && tag != Cbor.BIG_NEGATIVE_TAG) || (first & Cbor.MAJOR_BITS) != Cbor.BYTES) {
             throw Cbor.malformed("tag " + tag + " is unknown, or on the wrong kind of item");
         }
-        span(first, Token.BYTES);
+        span(first, ItemKind.BYTES);
         return big(new BigInteger(1, bytes()), tag == Cbor.BIG_NEGATIVE_TAG);
     }
 
@@ -290,20 +294,20 @@ final class CborReader {
         return bigInteger();
     }
 
-    private Token simple(int first) {
+    private ItemKind simple(int first) {
         return switch (first) {
-            case Cbor.NULL -> Token.NULL;
+            case Cbor.NULL -> ItemKind.NULL;
             case Cbor.FALSE, Cbor.TRUE -> {
                 argument = first == Cbor.TRUE ? 1 : 0;
-                yield Token.BOOLEAN;
+                yield ItemKind.BOOLEAN;
             }
             case Cbor.FLOAT -> {
                 number = Float.intBitsToFloat((int) argument(first));
-                yield Token.FRACTION;
+                yield ItemKind.FRACTION;
             }
             case Cbor.DOUBLE -> {
                 number = Double.longBitsToDouble(argument(first));
-                yield Token.FRACTION;
+                yield ItemKind.FRACTION;
             }
             default -> throw unknown(first);
         };

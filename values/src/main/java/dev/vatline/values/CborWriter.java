@@ -91,6 +91,15 @@ final class CborWriter {
         size += bytes.length;
     }
 
+    int size() {
+        return size;
+    }
+
+    /** Adds one to the length in the value's head. The value must be a list of fewer than 23 items. */
+    void lengthenList() {
+        buffer[0]++;
+    }
+
     byte[] finish() {
         byte[] written = Arrays.copyOf(buffer, size);
         size = 0;

@@ -45,6 +45,11 @@ public final class EnumShape implements Shape {
         return SHAPES.get(type);
     }
 
+    /** Its name as a case of a sealed interface, or null if it is none. */
+    public @Nullable String tag() {
+        return tag;
+    }
+
     public Set<String> constants() {
         return constants.keySet();
     }
@@ -78,7 +83,7 @@ public final class EnumShape implements Shape {
 
     @Override
     public Object read(ValueReader in) {
-        return in.token() == Token.FIELDS ? readFields(in) : constant(in.text());
+        return in.token() == ItemKind.FIELDS ? readFields(in) : constant(in.text());
     }
 
     private Object readFields(ValueReader in) {

@@ -1,17 +1,28 @@
 package dev.vatline.values;
 
 import dev.vatline.api.Failure;
+import java.util.Optional;
 
 /** A {@link Failure} as it is written. */
-record FailureValue(Failure.Certainty certainty, String type, String message, String origin) {
-    static FailureValue of(Failure failure) {
-        return new FailureValue(failure.certainty(), failure.type(), failure.message(), failure.origin());
+record FailureValue(Failure.Certainty certainty, String type, String message, String origin, Optional<String> details) {
+    /** The usual form, which has no details. */
+    private record Plain(Failure.Certainty certainty, String type, String message, String origin) {}
+
+    static Record of(Failure failure) {
+        return failure.details().isEmpty()
+                ? new Plain(failure.certainty(), failure.type(), failure.message(), failure.origin())
+                : new FailureValue(
+                        failure.certainty(),
+                        failure.type(),
+                        failure.message(),
+                        failure.origin(),
+                        Optional.of(failure.details()));
     }
 
     Failure toFailure() {
         if (certainty == null || type == null || message == null || origin == null) {
             throw ValueException.wrongType("a failure needs a certainty, a type, a message and an origin");
         }
-        return new Failure(certainty, type, message, origin);
+        return new Failure(certainty, type, message, origin, details.orElse(""));
     }
 }

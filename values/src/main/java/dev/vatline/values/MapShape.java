@@ -23,7 +23,7 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
     @Override
     public Object read(ValueReader in) {
         Map<@Nullable Object, @Nullable Object> map = empty(in.cbor().tag());
-        if (in.token() == Token.FIELDS) {
+        if (in.token() == ItemKind.FIELDS) {
             for (String name = in.nextField(); name != null; name = in.nextField()) {
                 if (key != Scalar.STRING && key != Scalar.ANY) {
                     throw ValueException.wrongType("expected " + describe() + " as a list of [key, value] pairs");
@@ -32,7 +32,7 @@ public record MapShape(Class<?> type, Shape key, Shape value) implements Shape {
             }
             return map;
         }
-        in.expect(Token.LIST, "a map");
+        in.expect(ItemKind.LIST, "a map");
         while (in.nextItem()) {
             in.startList();
             add(map, in.nextValue(key), in.nextValue(value));

@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A handle, and the shape of what it leads to. It is a promise itself, and it is what stands behind a proxy. */
 final class NamedPromise<T extends @Nullable Object> implements Promise<T>, InvocationHandler {
-    private final Handle handle;
+    private final NameHandle handle;
     private final Shape value;
 
-    NamedPromise(Handle handle, Shape value) {
+    NamedPromise(NameHandle handle, Shape value) {
         this.handle = handle;
         this.value = value;
     }
 
-    static @Nullable Handle send(Handle target, String method, List<?> arguments, boolean hasResult) {
+    static @Nullable NameHandle send(NameHandle target, String method, List<?> arguments, boolean hasResult) {
         Scope scope = target.scope();
         try {
             Value message = Values.message(method, arguments, scope);
@@ -39,7 +39,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         }
     }
 
-    Handle handle() {
+    NameHandle handle() {
         return handle;
     }
 
@@ -88,13 +88,13 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
             };
         }
         RemoteMethod remote = ((Shape.RemoteOf) value).methods().method(method);
-        Handle result = send(handle, remote.name(), list, remote.hasResult());
+        NameHandle result = send(handle, remote.name(), list, remote.hasResult());
         return result == null ? null : remote.result(result);
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        Handle theirs = References.handleOf(other);
+        NameHandle theirs = References.handleOf(other);
         return theirs == null
                 ? other != null && handle.scope().isExportedAs(other, handle.name())
                 : theirs.name() == handle.name();
@@ -122,7 +122,7 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
         return Names.isPromise(handle.name()) ? handle.scope().outcome(handle) : new Outcome.Reference(handle.name());
     }
 
-    private @Nullable Object reference(Handle object) {
+    private @Nullable Object reference(NameHandle object) {
         if (value instanceof Shape.RemoteOf remote) {
             return remote.proxy(object);
         } else if (value == Scalar.ANY) {

@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A resolver's handle. */
 final class NamedResolver<T extends @Nullable Object> implements Resolver<T> {
-    private final Handle handle;
+    private final NameHandle handle;
 
-    NamedResolver(Handle handle) {
+    NamedResolver(NameHandle handle) {
         this.handle = handle;
     }
 
-    Handle handle() {
+    NameHandle handle() {
         return handle;
     }
 

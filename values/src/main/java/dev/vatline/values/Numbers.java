@@ -16,15 +16,15 @@ final class Numbers {
     private Numbers() {}
 
     static Number number(ValueReader in) {
-        if (in.token() != Token.WHOLE) {
-            in.expect(Token.FRACTION, "a number");
+        if (in.token() != ItemKind.WHOLE) {
+            in.expect(ItemKind.FRACTION, "a number");
         }
         return in.cbor().number();
     }
 
     /** JavaScript has no decimals, so one can also be text. */
     static BigDecimal decimal(ValueReader in) {
-        if (in.token() != Token.TEXT) {
+        if (in.token() != ItemKind.TEXT) {
             return decimal(number(in));
         }
         String text = in.text();
@@ -53,7 +53,7 @@ final class Numbers {
     }
 
     private static Number floating(ValueReader in) {
-        return in.token() == Token.TEXT && AS_TEXT.contains(in.text()) ? Double.valueOf(in.text()) : number(in);
+        return in.token() == ItemKind.TEXT && AS_TEXT.contains(in.text()) ? Double.valueOf(in.text()) : number(in);
     }
 
     /** A decimal such as 0.1 is the same as its nearest binary number if that is printed with the same digits. */

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns results and errors into the kernel's outcomes, and back. */
 public final class Outcomes {
+    /** Longer details are dropped, since a part of them could not be read. */
+    public static final int DETAILS_CHARS = 16_000;
+
     private static final int MESSAGE_CHARS = 4000;
     private static final int LABEL_CHARS = 400;
 
@@ -50,7 +53,8 @@ public final class Outcomes {
                 certainty,
                 shorten(failure.type(), LABEL_CHARS),
                 shorten(failure.message(), MESSAGE_CHARS),
-                shorten(failure.origin(), LABEL_CHARS));
+                shorten(failure.origin(), LABEL_CHARS),
+                failure.details().length() > DETAILS_CHARS ? "" : shorten(failure.details(), DETAILS_CHARS));
     }
 
     public static Failure toFailure(Outcome.Failure failure) {
@@ -59,7 +63,7 @@ public final class Outcomes {
             case THREW -> Failure.Certainty.THREW;
             case UNKNOWN -> Failure.Certainty.UNKNOWN;
         };
-        return new Failure(certainty, failure.type(), failure.message(), failure.origin());
+        return new Failure(certainty, failure.type(), failure.message(), failure.origin(), failure.details());
     }
 
     /** Text for people. Half of a surrogate pair becomes a question mark, so that a failure can always be saved. */

@@ -10,11 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads values without their types or their holder, to show them to an operator. */
 public final class PlainValues {
+    private static final int FIELDS_INDEX = 3;
+
     private PlainValues() {}
 
     /** Maps, lists, strings, numbers and booleans. A reference is a map from {@code $reference} to its name. */
     public static @Nullable Object of(Value value) {
         return value.bytes().length == 0 ? null : ValueReader.read(value, PlainValues::item);
+    }
+
+    /** The fields in what {@link #of} gives for a saved object. */
+    public static @Nullable Object fieldsOf(List<?> savedObject) {
+        return savedObject.get(Math.min(FIELDS_INDEX, savedObject.size() - 1));
     }
 
     /** The first string in a list, which is a message's method or a saved object's class. Only its start is needed. */
@@ -23,7 +30,7 @@ public final class PlainValues {
             return ValueReader.read(new Value(start, Value.EMPTY.references()), in -> {
                 in.startList();
                 while (in.nextItem()) {
-                    if (in.token() == Token.TEXT) {
+                    if (in.token() == ItemKind.TEXT) {
                         return in.text();
                     }
                 }

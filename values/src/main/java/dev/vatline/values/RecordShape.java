@@ -90,7 +90,7 @@ public final class RecordShape implements Shape {
     }
 
     private Object readFields(ValueReader in) {
-        if (in.token() != Token.FIELDS) {
+        if (in.token() != ItemKind.FIELDS) {
             throw in.mismatch("the fields of " + describe());
         }
         boolean isSpeltOut = in.cbor().isCounted();
@@ -108,13 +108,13 @@ public final class RecordShape implements Shape {
                 }
                 values[index] = component(in, shapes.get(index), name);
                 present[index] = true;
-            } else if (name.equals(Cbor.TYPE_FIELD) && in.token() == Token.TEXT) {
+            } else if (name.equals(Cbor.TYPE_FIELD) && in.token() == ItemKind.TEXT) {
                 if (isSpeltOut && !in.text().equals(record.tag())) {
                     throw ValueException.wrongType("expected " + describe() + ", but got " + Values.quote(in.text()));
                 }
             } else if (isSpeltOut) {
                 throw noComponent(type, name);
-            } else if (in.token() != Token.NULL) {
+            } else if (in.token() != ItemKind.NULL) {
                 unknown = unknown == null ? new ArrayList<>() : unknown;
                 unknown.add(in.unknown(name));
             }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class References {
     private References() {}
 
-    public static <T extends Remote> T proxy(Handle handle, Class<T> type) {
+    public static <T extends Remote> T proxy(NameHandle handle, Class<T> type) {
         if (!Shapes.isRemote(type)) {
             throw ValueException.unsupported(type.getName() + " is not an interface that extends Remote");
         }
@@ -22,20 +22,20 @@ public final class References {
     }
 
     /** A promise whose value is read as {@code valueType}. */
-    public static <T extends @Nullable Object> Promise<T> promise(Handle handle, Type valueType) {
+    public static <T extends @Nullable Object> Promise<T> promise(NameHandle handle, Type valueType) {
         return promise(handle, Shapes.of(valueType));
     }
 
-    public static <T extends @Nullable Object> Promise<T> promise(Handle handle, Shape value) {
+    public static <T extends @Nullable Object> Promise<T> promise(NameHandle handle, Shape value) {
         return new NamedPromise<>(handle, value);
     }
 
-    public static <T extends @Nullable Object> Resolver<T> resolver(Handle handle) {
+    public static <T extends @Nullable Object> Resolver<T> resolver(NameHandle handle) {
         return new NamedResolver<>(handle);
     }
 
     /** Null for anything that has no name yet: a local object, a promise that was made settled, or a value. */
-    public static @Nullable Handle handleOf(@Nullable Object object) {
+    public static @Nullable NameHandle handleOf(@Nullable Object object) {
         return switch (object) {
             case NamedPromise<?> promise -> promise.handle();
             case NamedResolver<?> resolver -> resolver.handle();
@@ -45,8 +45,8 @@ public final class References {
     }
 
     /** The handle of a reference, which is given a name if it has none. */
-    public static Handle exported(Remote reference, Scope scope) {
-        Handle handle = handleOf(reference);
+    public static NameHandle exported(Remote reference, Scope scope) {
+        NameHandle handle = handleOf(reference);
         if (handle != null) {
             return handle;
         }
@@ -60,11 +60,11 @@ public final class References {
 
     /** Calls a method by name, with no interface. The result is read as plain data. */
     public static Promise<@Nullable Object> call(Remote target, String method, List<?> arguments) {
-        Handle handle = handleOf(target);
+        NameHandle handle = handleOf(target);
         if (handle == null) {
             throw new IllegalArgumentException("the target is not a reference");
         }
-        Handle result = NamedPromise.send(handle, method, arguments, true);
+        NameHandle result = NamedPromise.send(handle, method, arguments, true);
         return new NamedPromise<>(Objects.requireNonNull(result), Scalar.ANY);
     }
 }

@@ -4,8 +4,10 @@ import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Method;
+import java.lang.reflect.Parameter;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,12 +63,22 @@ public final class RemoteMethod {
         return parameters;
     }
 
+    /** They are {@code arg0} and so on, unless the class was compiled with {@code -parameters}. */
+    public List<String> parameterNames() {
+        return Arrays.stream(executable.getParameters()).map(Parameter::getName).toList();
+    }
+
+    /** A promise or a remote interface, or null if it has no result. */
+    public @Nullable Shape resultShape() {
+        return result;
+    }
+
     public boolean hasResult() {
         return result != null;
     }
 
     /** What the caller gets, given the handle of the result. */
-    public Object result(Handle handle) {
+    public Object result(NameHandle handle) {
         return switch (Objects.requireNonNull(result)) {
             case Shape.RemoteOf remote -> remote.proxy(handle);
             case Shape.PromiseOf(Shape value) -> new NamedPromise<>(handle, value);
@@ -92,7 +104,7 @@ public final class RemoteMethod {
             more = more && in.nextItem();
         }
         for (; more; more = in.nextItem()) {
-            if (in.token() != Token.NULL) {
+            if (in.token() != ItemKind.NULL) {
                 throw wrongCount("more");
             }
         }

@@ -154,7 +154,7 @@ public final class RoundTrip {
 
     /** The class does not say, so this tries it: on a copy, if the map has too few keys to show an order. */
     @SuppressWarnings({"unchecked", "ReferenceEquality", "NonApiType"})
-    private static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
+    public static boolean isInAccessOrder(LinkedHashMap<?, ?> map) {
         LinkedHashMap<Object, Object> tried = (LinkedHashMap<Object, Object>) (map.size() < 2 ? map.clone() : map);
         if (map.size() < 2) {
             tried.put(RoundTrip.class, "");

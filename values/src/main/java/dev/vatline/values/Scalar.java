@@ -85,12 +85,12 @@ public enum Scalar implements Shape {
     public @Nullable Object read(ValueReader in) {
         return switch (this) {
             case BOOLEAN -> {
-                in.expect(Token.BOOLEAN, "a boolean");
+                in.expect(ItemKind.BOOLEAN, "a boolean");
                 yield in.cbor().longValue() == 1;
             }
             case BYTE, SHORT, INT, LONG -> narrow(whole(in));
             case BIG_INTEGER -> {
-                in.expect(Token.WHOLE, "a whole number");
+                in.expect(ItemKind.WHOLE, "a whole number");
                 yield in.cbor().bigInteger();
             }
             case BIG_DECIMAL -> Numbers.decimal(in);
@@ -147,7 +147,7 @@ public enum Scalar implements Shape {
     }
 
     private long whole(ValueReader in) {
-        in.expect(Token.WHOLE, "a whole number");
+        in.expect(ItemKind.WHOLE, "a whole number");
         if (!in.cbor().fitsLong()) {
             throw doesNotFit();
         }
@@ -182,8 +182,8 @@ public enum Scalar implements Shape {
     }
 
     private static byte[] bytes(ValueReader in) {
-        if (in.token() != Token.TEXT) {
-            in.expect(Token.BYTES, "bytes");
+        if (in.token() != ItemKind.TEXT) {
+            in.expect(ItemKind.BYTES, "bytes");
             return in.cbor().bytes();
         }
         try {

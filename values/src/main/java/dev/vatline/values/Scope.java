@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** All that values and proxies need from their holder, which is a vat's turn or a client. */
 public interface Scope {
     /** The handle for a host, or for a name in the references of a value that is being read. */
-    Handle handle(long name);
+    NameHandle handle(long name);
 
     /**
      * The name to write for a handle in a message, an outcome or saved state. The act that carries the name follows on
@@ -17,25 +17,25 @@ public interface Scope {
      *
      * @throws IllegalArgumentException if the handle belongs to another scope
      */
-    long mention(Handle handle);
+    long mention(NameHandle handle);
 
     /** Sends a message, and returns its result. */
-    Handle call(Handle target, Value message);
+    NameHandle call(NameHandle target, Value message);
 
     /** Sends a message that has no result. */
-    void tell(Handle target, Value message);
+    void tell(NameHandle target, Value message);
 
     /** What a promise has settled to, or null. The names in it stay valid for as long as the handle does. */
     @Nullable
-    Outcome outcome(Handle promise);
+    Outcome outcome(NameHandle promise);
 
-    void resolve(Handle resolver, Outcome outcome);
+    void resolve(NameHandle resolver, Outcome outcome);
 
     /** A new promise that has failed. */
-    Handle broken(Outcome.Failure failure);
+    NameHandle broken(Outcome.Failure failure);
 
     /** The handle of one of the holder's own objects, which is exported if it is new. */
-    Handle export(Remote object);
+    NameHandle export(Remote object);
 
     /** Whether an object is the holder's own, under this name. It exports nothing. */
     boolean isExportedAs(Object object, long name);

@@ -67,7 +67,7 @@ public record SealedShape(Class<?> type, Map<String, Shape> cases) implements Sh
 
     @Override
     public Object read(ValueReader in) {
-        in.expect(Token.FIELDS, "the fields of " + describe());
+        in.expect(ItemKind.FIELDS, "the fields of " + describe());
         Shape shape = caseAt(in);
         if (shape == null) {
             throw ValueException.wrongType(
@@ -79,7 +79,7 @@ public record SealedShape(Class<?> type, Map<String, Shape> cases) implements Sh
     /** The case that the current item names, wherever among its fields. */
     @Nullable
     Shape caseAt(ValueReader in) {
-        return in.token() == Token.FIELDS ? cases.get(in.cbor().findText(TYPE)) : null;
+        return in.token() == ItemKind.FIELDS ? cases.get(in.cbor().findText(TYPE)) : null;
     }
 
     @Override

@@ -76,7 +76,7 @@ public sealed interface Shape
     record OptionalOf(Shape content) implements Shape {
         @Override
         public Object read(ValueReader in) {
-            return Optional.ofNullable(content.read(in));
+            return Optional.ofNullable(in.content(content));
         }
 
         @Override
@@ -100,7 +100,7 @@ public sealed interface Shape
             this(type, Map.of());
         }
 
-        RemoteType methods() {
+        public RemoteType methods() {
             return RemoteType.of(type, bindings);
         }
 
@@ -112,7 +112,7 @@ public sealed interface Shape
             return proxy(in.handle());
         }
 
-        public Object proxy(Handle handle) {
+        public Object proxy(NameHandle handle) {
             return type == Remote.class
                     ? new NamedPromise<>(handle, this)
                     : methods().proxy(new NamedPromise<>(handle, this));
@@ -134,7 +134,7 @@ public sealed interface Shape
             if (in.isReference() && !(value instanceof ResolverOf && !Names.isPromise(in.name()))) {
                 return new NamedPromise<>(in.handle(), value);
             }
-            return new Ready.Fulfilled<>(value.read(in));
+            return new Ready.Fulfilled<>(in.content(value));
         }
 
         @Override

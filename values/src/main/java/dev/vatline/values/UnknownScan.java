@@ -21,12 +21,12 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
             case Shape.OptionalOf(Shape content) -> item(name, content);
             case Shape.PromiseOf(Shape value) -> item(name, value);
             case ItemsShape items
-            when in.token() == Token.LIST -> {
+            when in.token() == ItemKind.LIST -> {
                 while (in.nextItem()) {
                     item(name, items.item());
                 }
             }
-            case MapShape map when in.token() == Token.LIST || in.token() == Token.FIELDS -> entries(name, map);
+            case MapShape map when in.token() == ItemKind.LIST || in.token() == ItemKind.FIELDS -> entries(name, map);
             case SealedShape sealed -> {
                 Shape chosen = sealed.caseAt(in);
                 if (chosen == null) {
@@ -42,7 +42,7 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
     }
 
     private void entries(String name, MapShape map) {
-        if (in.token() == Token.FIELDS) {
+        if (in.token() == ItemKind.FIELDS) {
             while (in.nextField() != null) {
                 item(name, map.value());
             }
@@ -61,7 +61,7 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
         if (in.form() < type.form()) {
             // A migration reads all of it, or refuses it.
             in.skip();
-        } else if (in.form() > type.form() || in.token() != Token.FIELDS) {
+        } else if (in.form() > type.form() || in.token() != ItemKind.FIELDS) {
             found.accept(in.unknown(name));
         } else {
             int index = -1;
@@ -69,7 +69,7 @@ public record UnknownScan(ValueReader in, Consumer<Unknown> found) {
                 index = type.names().indexOf(field);
                 if (index >= 0) {
                     item(field, record.components().get(index));
-                } else if (in.token() != Token.NULL && !field.equals(Cbor.TYPE_FIELD)) {
+                } else if (in.token() != ItemKind.NULL && !field.equals(Cbor.TYPE_FIELD)) {
                     found.accept(in.unknown(field));
                 }
             }

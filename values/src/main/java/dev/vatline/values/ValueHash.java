@@ -40,7 +40,7 @@ public final class ValueHash {
         return places;
     }
 
-    private long item(Token token) {
+    private long item(ItemKind token) {
         return switch (token) {
             case NULL, SETTLED_NULL, END -> mix(1, 0);
             case BOOLEAN -> mix(2, in.longValue());
@@ -64,7 +64,7 @@ public final class ValueHash {
 
     private long list() {
         long sum = 0;
-        for (int index = 0; in.next() != Token.END; index++) {
+        for (int index = 0; in.next() != ItemKind.END; index++) {
             sum += part(index);
         }
         return sum;
@@ -72,7 +72,7 @@ public final class ValueHash {
 
     private long fields() {
         long sum = 0;
-        while (in.next() != Token.END) {
+        while (in.next() != ItemKind.END) {
             long name = item(in.token());
             in.next();
             sum += isForHost && name == CONSTRUCTION ? packed() : part(name);
@@ -87,7 +87,7 @@ public final class ValueHash {
         in.next();
         in.next();
         List<Integer> references = new ArrayList<>();
-        while (in.next() != Token.END) {
+        while (in.next() != ItemKind.END) {
             references.add((int) in.longValue());
         }
         in.next();
@@ -106,7 +106,7 @@ public final class ValueHash {
     private long set() {
         long sum = 0;
         Map<Long, Integer> seen = new HashMap<>();
-        while (in.next() != Token.END) {
+        while (in.next() != ItemKind.END) {
             int from = places.size();
             long item = item(in.token());
             sum += item;

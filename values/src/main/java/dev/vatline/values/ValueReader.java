@@ -14,6 +14,7 @@ public final class ValueReader {
     private final @Nullable Scope scope;
     private int items;
     private boolean isSaved;
+    private @Nullable SharedValues shared;
     private UnknownComponents unknown = UnknownComponents.SKIP;
 
     private ValueReader(CborReader in, long[] references, @Nullable Scope scope) {
@@ -71,7 +72,25 @@ public final class ValueReader {
     /** Reads the current item. */
     public @Nullable Object value(Shape shape) {
         count();
-        return token() == Token.NULL ? shape.ofNull() : shape.read(this);
+        return token() == ItemKind.NULL ? shape.ofNull() : content(shape);
+    }
+
+    /** Reads the current item, which has been counted and is not null. */
+    @Nullable
+    Object content(Shape shape) {
+        int offset = in.start();
+        Object value = shape.read(this);
+        return shared == null || value == null ? value : shared.share(offset, value, shape);
+    }
+
+    /** From now on, places that held the same object when they were written get one shared object. */
+    public void share(@Nullable SharedValues places) {
+        shared = places;
+    }
+
+    /** How many items a value has, which must be a list of fewer than 24. */
+    public static int listSize(Value list) {
+        return list.bytes()[0] & 0xFF & ~Cbor.MAJOR_BITS;
     }
 
     /** Moves to the next item of a list, and reads it. */
@@ -92,21 +111,21 @@ public final class ValueReader {
     }
 
     public void startList() {
-        expect(Token.LIST, "a list");
+        expect(ItemKind.LIST, "a list");
     }
 
     /** Moves to the next item of a list, unless it has ended. */
     public boolean nextItem() {
-        return in.next() != Token.END;
+        return in.next() != ItemKind.END;
     }
 
     public void startFields() {
-        expect(Token.FIELDS, "fields");
+        expect(ItemKind.FIELDS, "fields");
     }
 
     /** Moves to the next field's value and returns its name, or null after the last. */
     public @Nullable String nextField() {
-        return in.next() == Token.END ? null : valueOf(text());
+        return in.next() == ItemKind.END ? null : valueOf(text());
     }
 
     /** As above, and quicker if the field is the likely one. */
@@ -115,7 +134,7 @@ public final class ValueReader {
     }
 
     private String valueOf(String field) {
-        if (in.next() == Token.END) {
+        if (in.next() == ItemKind.END) {
             throw Cbor.malformed("a field has no value");
         }
         return field;
@@ -139,15 +158,15 @@ public final class ValueReader {
     }
 
     public boolean isFields() {
-        return token() == Token.FIELDS;
+        return token() == ItemKind.FIELDS;
     }
 
     public boolean isNull() {
-        return token() == Token.NULL || token() == Token.SETTLED_NULL;
+        return token() == ItemKind.NULL || token() == ItemKind.SETTLED_NULL;
     }
 
     boolean isReference() {
-        return token() == Token.REFERENCE;
+        return token() == ItemKind.REFERENCE;
     }
 
     /** The name that the current reference mentions. */
@@ -162,16 +181,16 @@ public final class ValueReader {
         return references[(int) index];
     }
 
-    Handle handle() {
+    NameHandle handle() {
         return Objects.requireNonNull(scope).handle(name());
     }
 
     String text() {
-        expect(Token.TEXT, "a string");
+        expect(ItemKind.TEXT, "a string");
         return in.text();
     }
 
-    Token token() {
+    ItemKind token() {
         return in.token();
     }
 
@@ -179,7 +198,7 @@ public final class ValueReader {
         return in;
     }
 
-    void expect(Token token, String expected) {
+    void expect(ItemKind token, String expected) {
         if (token() != token) {
             throw mismatch(expected);
         }

@@ -41,6 +41,8 @@ public final class ValueWriter {
     private int depth;
     private int itemCount;
     private @Nullable KeptComponents kept;
+    private boolean keepsSharing;
+    private @Nullable Repeats repeats;
 
     private ValueWriter(Scope scope, CborWriter out) {
         this.scope = scope;
@@ -74,6 +76,20 @@ public final class ValueWriter {
     /** Has records written with the unknown components that they were read with. */
     public void restore(KeptComponents components) {
         kept = components.isEmpty() ? null : components;
+    }
+
+    /** Starts to note each object that is written twice, for {@link #appendRepeats}. */
+    public void keepSharing() {
+        keepsSharing = true;
+    }
+
+    /** If any object was written twice, appends an item with its offsets. The value must be a short list. */
+    public void appendRepeats() {
+        keepsSharing = false;
+        if (repeats != null && !repeats.pairs().isEmpty()) {
+            out.lengthenList();
+            value(repeats.pairs());
+        }
     }
 
     /** Starts the fields of a record or an object. */
@@ -130,18 +146,43 @@ public final class ValueWriter {
             case String text -> out.text(text);
             case Long number -> out.number(number.longValue());
             case Integer number -> out.number(number.longValue());
-            case byte[] data -> out.bytes(Cbor.BYTES, data);
+            case byte[] data -> compound(data);
             case Boolean flag -> out.single(flag ? Cbor.TRUE : Cbor.FALSE);
             case Ready.Fulfilled<?> promise -> settled(promise.value());
             case Remote remote -> reference(References.exported(remote, scope));
             case NamedResolver<?> resolver -> reference(resolver.handle());
-            case Record record -> record(record, kept == null ? List.of() : kept.of(record));
+            case Record record -> compound(record);
             case Enum<?> constant -> EnumShape.of(constant.getDeclaringClass()).write(constant, this);
-            case Collection<?> items -> items(items);
-            case Map<?, ?> map -> entries(map);
+            case Collection<?> items -> compound(items);
+            case Map<?, ?> map -> compound(map);
             case Optional<?> optional -> value(optional.orElse(null));
             default -> rareValue(value);
         }
+    }
+
+    private void compound(Object value) {
+        int offset = out.size();
+        int mutableCount = repeats == null ? 0 : repeats.mutableCount();
+        switch (value) {
+            case Record record -> record(record, kept == null ? List.of() : kept.of(record));
+            case byte[] data -> out.bytes(Cbor.BYTES, data);
+            case Collection<?> items -> items(items);
+            case Map<?, ?> map -> entries(map);
+            default -> array(value);
+        }
+        if (keepsSharing) {
+            repeats = repeats == null ? new Repeats() : repeats;
+            repeats.written(value, offset, mutableCount);
+        }
+    }
+
+    private void array(Object array) {
+        int length = Array.getLength(array);
+        startList(length);
+        for (int i = 0; i < length; i++) {
+            value(Array.get(array, i));
+        }
+        endList();
     }
 
     private void rareValue(Object value) {
@@ -159,20 +200,11 @@ public final class ValueWriter {
             case BigInteger number -> out.number(Cbor.bounded(number));
             case Failure failure -> value(FailureValue.of(failure));
             case TemporalAccessor _, TemporalAmount _, ZoneId _, UUID _, Currency _ -> out.text(value.toString());
-            default -> {
-                if (!value.getClass().isArray()) {
-                    value(ConvertedShape.covering(value.getClass())
-                            .orElseThrow(() -> Shapes.notAValue(value.getClass()))
-                            .save(value));
-                    return;
-                }
-                int length = Array.getLength(value);
-                startList(length);
-                for (int i = 0; i < length; i++) {
-                    value(Array.get(value, i));
-                }
-                endList();
-            }
+            case Object array when array.getClass().isArray() -> compound(array);
+            default ->
+                value(ConvertedShape.covering(value.getClass())
+                        .orElseThrow(() -> Shapes.notAValue(value.getClass()))
+                        .save(value));
         }
     }
 
@@ -243,7 +275,7 @@ public final class ValueWriter {
         }
     }
 
-    private void reference(Handle handle) {
+    private void reference(NameHandle handle) {
         out.reference(references.add(scope.mention(handle)));
     }
 

@@ -20,21 +20,30 @@ public sealed interface Outcome {
      * An error. Its type, message and origin are those of the first cause, however many promises it has crossed.
      *
      * @param certainty what became of the call whose result this is
+     * @param details more about it, which the kernel never reads, or nothing
      */
-    record Failure(Certainty certainty, String type, String message, String origin) implements Outcome {
+    record Failure(Certainty certainty, String type, String message, String origin, String details) implements Outcome {
+        public Failure(Certainty certainty, String type, String message, String origin) {
+            this(certainty, type, message, origin, "");
+        }
+
+        public Failure withDetails(String text) {
+            return new Failure(certainty, type, message, origin, text);
+        }
+
         /** This failure as the result of a call that was waiting for the failed promise. */
         public Failure asNotRun() {
-            return new Failure(Certainty.NOT_RUN, type, message, origin);
+            return new Failure(Certainty.NOT_RUN, type, message, origin, details);
         }
 
         /** This failure as the result of a request that an earlier attempt may have run. */
         public Failure asUnknown() {
-            return new Failure(Certainty.UNKNOWN, type, message, origin);
+            return new Failure(Certainty.UNKNOWN, type, message, origin, details);
         }
 
         /** This failure as the result of a call that did run, and returned the failed promise. */
         public Failure asRan() {
-            return certainty == Certainty.NOT_RUN ? new Failure(Certainty.THREW, type, message, origin) : this;
+            return certainty == Certainty.NOT_RUN ? new Failure(Certainty.THREW, type, message, origin, details) : this;
         }
     }
 
@@ -65,7 +74,9 @@ public sealed interface Outcome {
             case Data(Value value) -> value.sizeBytes();
             case Reference _ -> Long.BYTES;
             case Failure failure ->
-                (failure.type + failure.message + failure.origin).getBytes(StandardCharsets.UTF_8).length;
+                (failure.type + failure.message + failure.origin + failure.details)
+                        .getBytes(StandardCharsets.UTF_8)
+                        .length;
         };
     }
 
@@ -73,8 +84,16 @@ public sealed interface Outcome {
         switch (this) {
             case Data(Value value) -> value.write(out.tag(0));
             case Reference(long name) -> out.tag(1).name(name);
-            case Failure(Certainty certainty, String type, String message, String origin) ->
-                out.tag(2).number(certainty.code).text(type).text(message).text(origin);
+            case Failure(Certainty certainty, String type, String message, String origin, String details) -> {
+                out.tag(details.isEmpty() ? 2 : 3)
+                        .number(certainty.code)
+                        .text(type)
+                        .text(message)
+                        .text(origin);
+                if (!details.isEmpty()) {
+                    out.text(details);
+                }
+            }
         }
     }
 
@@ -83,7 +102,9 @@ public sealed interface Outcome {
         return switch (tag) {
             case 0 -> new Data(Value.read(in));
             case 1 -> new Reference(in.name());
-            case 2 -> new Failure(Certainty.values()[in.below(3)], in.text(), in.text(), in.text());
+            case 2, 3 ->
+                new Failure(
+                        Certainty.values()[in.below(3)], in.text(), in.text(), in.text(), tag == 2 ? "" : in.text());
             default -> throw Decoder.unknown("outcome", tag);
         };
     }

@@ -6,13 +6,8 @@ import dev.vatline.audit.vats.Receipt;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/**
- * What a {@link Producer} was told, and what its target received. The last two calls are around its renewal.
- *
- * @param hasMoved whether the producer was moved, which gives it a new connection with a cap of its own
- */
-public record FloodEvidence(int hardCapBytes, boolean hasMoved, List<Outcome> outcomes, List<Receipt> receipts)
-        implements Evidence {
+/** What a {@link Producer} was told, and what its target received. The last two calls are around its renewal. */
+public record FloodEvidence(int hardCapBytes, List<Outcome> outcomes, List<Receipt> receipts) implements Evidence {
     /** The manual counts 128 bytes for a call. This leaves room for the encoding too. */
     private static final int LARGEST_CALL_BYTES = Producer.NOTE_BYTES + 512;
 
@@ -29,12 +24,12 @@ public record FloodEvidence(int hardCapBytes, boolean hasMoved, List<Outcome> ou
         int flooded = outcomes.size() - 2;
         int firstRefused = outcomes.indexOf(Outcome.REFUSED_BY_CUT);
         if (firstRefused < 0) {
-            boolean fits = hasMoved || (flooded - 1) * Producer.NOTE_BYTES <= hardCapBytes;
+            boolean fits = (flooded - 1) * Producer.NOTE_BYTES <= hardCapBytes;
             verdict.check(Claim.HARD_CAP, fits && succeeded.size() == outcomes.size(), this::toString);
             return;
         }
         boolean isAtCap = (firstRefused + 1) * LARGEST_CALL_BYTES > hardCapBytes
-                && (hasMoved || (firstRefused - 1) * Producer.NOTE_BYTES <= hardCapBytes);
+                && (firstRefused - 1) * Producer.NOTE_BYTES <= hardCapBytes;
         verdict.check(Claim.HARD_CAP, isAtCap, () -> "cut at call " + firstRefused + ": " + this);
         for (int id = 0; id < outcomes.size(); id++) {
             Outcome due = id >= firstRefused && id <= flooded ? Outcome.REFUSED_BY_CUT : Outcome.SUCCEEDED;

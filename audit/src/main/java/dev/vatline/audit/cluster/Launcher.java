@@ -1,8 +1,10 @@
 package dev.vatline.audit.cluster;
 
+import dev.vatline.audit.check.LogEvidence;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -15,6 +17,7 @@ public final class Launcher {
     public record Reply(int exitCode, String output) {}
 
     private final Path script;
+    private final ChangeRecord changes = new ChangeRecord();
     private final Map<String, String> environment = new ConcurrentHashMap<>();
 
     Launcher(Path script, Path state) {
@@ -24,19 +27,29 @@ public final class Launcher {
 
     /** Returns what the command printed, and throws if it failed. */
     public String run(Object... arguments) {
-        return succeed(command(arguments));
+        return outputOf(List.of(arguments), ask(arguments));
     }
 
     static String succeed(ProcessBuilder command) {
-        Reply reply = finish(command);
+        return outputOf(command.command(), finish(command));
+    }
+
+    private static String outputOf(List<?> command, Reply reply) {
         if (reply.exitCode != 0) {
-            throw new IllegalStateException(command.command() + " ended with " + reply);
+            throw new IllegalStateException(command + " ended with " + reply);
         }
         return reply.output;
     }
 
     public Reply ask(Object... arguments) {
-        return finish(command(arguments));
+        Reply reply = finish(command(arguments));
+        changes.add(Stream.of(arguments).map(Object::toString).toList(), reply.exitCode == 0);
+        return reply;
+    }
+
+    /** The cluster's audit log, beside the changes that were asked for here. */
+    public LogEvidence readAuditLog() {
+        return changes.beside(lastJson(new Reply(0, run("audit-log", "--json"))));
     }
 
     /** The command's JSON, however it ended. It has no fields if none was printed. */

@@ -2,17 +2,23 @@ package dev.vatline.audit.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A node that joins after the founding. The audit sets it up and runs it as an operator would. */
 public final class Newcomer {
+    /** The UDP ports with the same numbers as its nodes' ports, which tell other audits that those are taken. */
+    private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
+
     public final Node node;
 
     private final Launcher launcher;
@@ -91,17 +97,19 @@ public final class Newcomer {
         return Waiting.join(Objects.requireNonNull(process).onExit()).exitValue();
     }
 
-    /** Below the ports that the system gives to outgoing connections, which could take it while its node is down. */
+    /** Below the ports of local clusters and of outgoing connections, which could take it while its node is down. */
     private static String freeAddress() {
         return "127.0.0.1:"
-                + IntStream.generate(() -> 10_000 + (int) (Math.random() * 10_000))
-                        .filter(Newcomer::isFree)
+                + IntStream.range(9_300, 10_000)
+                        .filter(Newcomer::claim)
                         .findFirst()
                         .orElseThrow();
     }
 
-    private static boolean isFree(int port) {
-        try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    private static boolean claim(int port) {
+        try {
+            CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+            new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
             return true;
         } catch (IOException _) {
             return false;

@@ -33,16 +33,21 @@ public final class Tables {
         awaitZero(Claim.RETIREMENT, List.of("continuations"));
     }
 
-    /** Takes some words from the failure of each call that would fail and whose caller stopped waiting. */
-    public void checkNothingFailedUnseen(Collection<String> abandoned) {
+    /**
+     * Checks that every listed failure is expected. Each text in the arguments excuses one failure that contains it.
+     *
+     * @param abandoned those whose callers stopped waiting
+     * @param answeredLast those whose nodes ended soon after answering, perhaps without saving that they had. The list
+     *     must say so, and offer no retry.
+     */
+    public void checkNothingFailedUnseen(Collection<String> abandoned, Collection<String> answeredLast) {
         awaitZero(Claim.NO_HIDDEN_FAILURE, List.of("anomalies"));
         List<String> excused = new ArrayList<>(abandoned);
+        List<String> excusedIfMarked = new ArrayList<>(answeredLast);
         for (JsonNode failure : cluster.launcher.json("failures", "--json").required("failures")) {
-            boolean isExcused = excused.stream()
-                    .filter(failure.toString()::contains)
-                    .findFirst()
-                    .map(excused::remove)
-                    .orElse(false);
+            boolean isMarked = failure.required("origin").asString().endsWith("may have seen this)")
+                    && !failure.required("can_retry").asBoolean();
+            boolean isExcused = takeExcuse(excused, failure) || (isMarked && takeExcuse(excusedIfMarked, failure));
             verdict.check(Claim.NO_HIDDEN_FAILURE, isExcused, failure::toString);
             if (isExcused) {
                 // Until it is dismissed, it keeps its message in the tables.
@@ -52,10 +57,24 @@ public final class Tables {
         }
     }
 
+    /** Nobody asks for a collection. */
+    public void checkNoCycles() {
+        Launcher.Reply reply = Waiting.poll(3000, () -> cluster.launcher.ask("cycles"), it -> it.exitCode() == 0);
+        verdict.check(Claim.DEAD_CYCLES, reply.exitCode() == 0, reply::toString);
+    }
+
     public void checkEmpty() {
         awaitZero(
                 Claim.EMPTY_TABLES,
                 Stream.concat(OF_PROMISES.stream(), OF_HOLDERS.stream()).toList());
+    }
+
+    private static boolean takeExcuse(List<String> excuses, JsonNode failure) {
+        return excuses.stream()
+                .filter(failure.toString()::contains)
+                .findFirst()
+                .map(excuses::remove)
+                .orElse(false);
     }
 
     private void awaitZero(Claim claim, List<String> tables) {

@@ -23,8 +23,10 @@ public final class Audit {
             new Placements(),
             new OneReplica(),
             new Membership(),
+            new FewerKernels(),
             new Backups(),
             new Backlog(),
+            new LargeValues(),
             new Clocks());
 
     private Audit() {}

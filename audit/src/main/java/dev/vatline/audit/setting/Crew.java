@@ -1,5 +1,9 @@
 package dev.vatline.audit.setting;
 
+import static java.util.Collections.disjoint;
+import static java.util.stream.Collectors.joining;
+
+import dev.vatline.api.Directory;
 import dev.vatline.audit.check.Claim;
 import dev.vatline.audit.check.PlacementEvidence;
 import dev.vatline.audit.cluster.Cluster;
@@ -10,8 +14,10 @@ import dev.vatline.audit.cluster.Newcomer;
 import dev.vatline.audit.cluster.Node;
 import dev.vatline.audit.cluster.Waiting;
 import dev.vatline.audit.trial.Stage;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -21,6 +27,7 @@ final class Crew {
     private final Cluster cluster;
     private final Faults faults;
     private final Random random;
+    private final Set<String> emptiedRegions = new HashSet<>();
 
     Crew(Stage stage, Faults faults, Random random) {
         this.stage = stage;
@@ -80,6 +87,39 @@ final class Crew {
         }
     }
 
+    /** Retires a region's last kernels. Its nodes must then hold no kernel's replica. */
+    void empty(String region, List<Integer> kernels, String into, Fault fault) {
+        emptiedRegions.add(region);
+        retire(kernels, fault, "--into", into);
+    }
+
+    /** The fault comes as the vats move out, and again once they have. */
+    void retire(List<Integer> kernels, Fault fault, String... options) {
+        String numbers = kernels.stream().map(String::valueOf).collect(joining(","));
+        faults.say("retire " + numbers);
+        cluster.launcher.run(Stream.concat(Stream.of("retire", "--kernel", numbers, "--wait", 0), Stream.of(options))
+                .toArray());
+        interrupt(fault);
+        String status = Waiting.poll(
+                0,
+                () -> cluster.status().toString(),
+                text -> text.contains("kernels") && !text.contains("left to move"));
+        if (status.contains("is being retired")) {
+            stage.verdict.saw(Claim.SAW_RETIRING);
+        }
+        interrupt(fault);
+        recordPlacement();
+        List<Integer> live = cluster.liveKernels()
+                .map(kernel -> kernel.required("kernel").asInt())
+                .toList();
+        stage.expect(Claim.RETIRED_KERNEL, "whether " + live + " lacks " + kernels, true, disjoint(live, kernels));
+        List<Integer> homes = stage.await(stage.client.list("", "", 200)).stream()
+                .map(Directory.Entry::kernel)
+                .distinct()
+                .toList();
+        stage.expect(Claim.RETIRED_KERNEL, "whether " + homes + " lacks " + kernels, true, disjoint(homes, kernels));
+    }
+
     void awaitRebuilding(String dead) {
         faults.say("waiting for the replicas of " + dead + " to be rebuilt");
         List<String> living =
@@ -121,7 +161,9 @@ final class Crew {
     private void recordPlacement() {
         faults.recover();
         cluster.countKernels();
-        PlacementEvidence placement = placement(memberNames());
+        PlacementEvidence placement = placement(memberNames().stream()
+                .filter(name -> !emptiedRegions.contains(cluster.node(name).region()))
+                .toList());
         stage.unread.add(() -> placement);
     }
 

@@ -32,8 +32,12 @@ final class Membership implements Setting {
 
     @Override
     public List<Trial> trials() {
-        List<Trial> trials = new ArrayList<>(Setting.super.trials());
-        // Keys and named sessions must still be found after the kernels have changed.
+        return withLateKeys(Setting.super.trials());
+    }
+
+    /** Keys and named sessions must still be found after the kernels have changed. */
+    static List<Trial> withLateKeys(List<Trial> usual) {
+        List<Trial> trials = new ArrayList<>(usual);
         for (int millis : List.of(6000, 9000, 12_000)) {
             trials.add((stage, random) -> WebTrials.posts(stage, random, millis));
             trials.add((stage, random) -> ClientTrials.keys(stage, random, millis));

@@ -79,11 +79,12 @@ final class Run {
         return setting.limits() + """
                 [tuning]
                 check_in = "1s"
+                collect_cycles = "1s"
                 dead_after = "20s"
                 session_lifetime = "60s"
                 lasting_session_lifetime = "60s"
                 idempotency_lifetime = "%s"
-                """.formatted(setting.forgetsKeys() ? "60s" : "1d");
+                """.formatted(setting.forgetsKeys() ? Stage.KEY_LIFETIME.toSeconds() + "s" : "1d");
     }
 
     private void play(Stage stage) {
@@ -109,11 +110,13 @@ final class Run {
     private void judge(Stage stage) {
         Tables tables = new Tables(cluster, verdict);
         tables.checkRetired();
-        tables.checkNothingFailedUnseen(stage.abandoned);
+        attempt(() -> tables.checkNothingFailedUnseen(stage.abandoned, stage.answeredLast));
         if (setting.forgetsKeys()) {
             tables.checkNoContinuations();
         }
+        stage.unread.add(cluster.launcher::readAuditLog);
         readEvidence(stage);
+        tables.checkNoCycles();
         if (setting.forgetsKeys() && verdict.violated().isEmpty()) {
             endVats(stage);
             stage.client.close();

@@ -2,7 +2,9 @@ package dev.vatline.audit.setting;
 
 import dev.vatline.audit.cluster.Faults;
 import dev.vatline.audit.trial.ClientTrials;
+import dev.vatline.audit.trial.LargeValueTrial;
 import dev.vatline.audit.trial.OrderTrial;
+import dev.vatline.audit.trial.RingTrial;
 import dev.vatline.audit.trial.RunawayTrial;
 import dev.vatline.audit.trial.Stage;
 import dev.vatline.audit.trial.Trial;
@@ -47,6 +49,8 @@ interface Setting {
         trials.addAll(List.of(VatTrials::failures, VatTrials::money, VatTrials::timers));
         trials.addAll(List.of(ClientTrials::keys, ClientTrials::saved, ClientTrials::cut, ClientTrials::inbox));
         trials.addAll(List.of(ClientTrials::together, RunawayTrial::run));
+        trials.add(new LargeValueTrial(400 * 1024));
+        trials.addAll(Collections.nCopies(3, RingTrial::run));
         trials.addAll(Collections.nCopies(2, UpgradeTrial::run));
         trials.addAll(Collections.nCopies(2, WebTrials::posts));
         trials.addAll(Collections.nCopies(3, WebTrials::javaScript));

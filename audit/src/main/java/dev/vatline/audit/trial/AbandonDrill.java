@@ -51,12 +51,13 @@ public final class AbandonDrill {
         stage.unmovable.add(Stage.actorName(MOVED_OUT));
         expect("the exit code while the region is alive", 1, abandon().exitCode());
 
+        LostKeyDrill keys = new LostKeyDrill(stage, random, 6);
         List<CompletableFuture<List<Relay>>> senders = Stream.generate(() -> new Random(random.nextLong()))
                 .limit(SENDERS)
                 .map(own -> Waiting.begin(() -> relayUntilOver(own)))
                 .toList();
         try {
-            loseAndAbandon();
+            loseAndAbandon(keys);
         } finally {
             isOver = true;
         }
@@ -66,7 +67,8 @@ public final class AbandonDrill {
             Promise<Actor> call = Promise.of(stage.cast.get(actor).colleague(0));
             expect("a call to a lost vat", new Outcome("NOT_RUN", "Abandoned"), Stage.outcome(stage.client, call));
         }
-        cluster.launcher.run("abandon", "--renew", "--yes");
+        cluster.launcher.run("abandon", "--renew", "--forget-keys", "--yes");
+        keys.repeatOnceForgotten();
         expect("the notes of a vat that had moved away", 1, stage.await(keepsake.take(Note.numbered(1, 0))));
         stage.replaceActors(LOST, random);
         for (int actor = 0; actor < stage.cast.size(); actor++) {
@@ -79,7 +81,7 @@ public final class AbandonDrill {
         }
     }
 
-    private void loseAndAbandon() {
+    private void loseAndAbandon(LostKeyDrill keys) {
         List<Node> lost = cluster.members().stream()
                 .filter(node -> node.region().equals("asia"))
                 .toList();
@@ -94,6 +96,7 @@ public final class AbandonDrill {
         Launcher.Reply reply = Waiting.poll(2000, this::abandon, tried -> tried.exitCode() == 0);
         expect("the exit code of " + reply, 0, reply.exitCode());
         cluster.countKernels();
+        keys.repeat();
 
         // They turn out to be alive.
         cluster.launcher.ask("cluster", "restart", "asia");

@@ -21,6 +21,7 @@ import dev.vatline.audit.vats.Recorder;
 import dev.vatline.audit.vats.Target;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** What trials share: a cluster, a client in its region {@code eu}, and an actor in each founding kernel. */
 public final class Stage {
     public static final int HARD_CAP_BYTES = 512 * 1024;
+    public static final Duration KEY_LIFETIME = Duration.ofSeconds(60);
 
     public final Cluster cluster;
     public final Program program;
@@ -49,6 +51,8 @@ public final class Stage {
 
     /** See {@link dev.vatline.audit.cluster.Tables#checkNothingFailedUnseen}. */
     public final Queue<String> abandoned = new ConcurrentLinkedQueue<>();
+
+    public final Queue<String> answeredLast = new ConcurrentLinkedQueue<>();
 
     final Web web;
     /** Callers do not use the first token, which a node knows even with an empty disk. */

@@ -31,15 +31,15 @@ public final class VatTrials {
 
     /** Half of the floods are only slowed, and half pass the hard cap. */
     public static Supplier<Evidence> flood(Stage stage, Random random) {
-        String name = stage.newName();
-        Producer producer = stage.create(name, Producer.class, Blueprint.of(Flood.class), stage.anyKernel(random));
+        Producer producer =
+                stage.create(stage.newName(), Producer.class, Blueprint.of(Flood.class), stage.anyKernel(random));
         Target target = stage.anyActor(random).newTarget(Optional.empty());
         List<Outcome> outcomes =
                 stage.await(producer.flood(target, stage.anyActor(random), random.nextBoolean() ? 40 : 80));
         int cuts = outcomes.contains(Outcome.REFUSED_BY_CUT) ? 1 : 0;
         stage.expect(Claim.HARD_CAP, "the cuts that a producer heard of", cuts, stage.await(producer.cutsHeard()));
-        boolean hasMoved = stage.moveLocks.containsKey(name);
-        return () -> new FloodEvidence(Stage.HARD_CAP_BYTES, hasMoved, outcomes, stage.await(target.read()));
+
+        return () -> new FloodEvidence(Stage.HARD_CAP_BYTES, outcomes, stage.await(target.read()));
     }
 
     public static Supplier<Evidence> failures(Stage stage, Random random) {

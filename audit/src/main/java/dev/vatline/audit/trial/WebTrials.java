@@ -15,6 +15,7 @@ import dev.vatline.audit.vats.Outcome;
 import dev.vatline.audit.vats.Player;
 import dev.vatline.audit.vats.Target;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public final class WebTrials {
     public static Supplier<Evidence> posts(Stage stage, Random random, int pauseMillis) {
         String name = stage.newName();
         Target target = stage.createTarget(name, random);
+        Instant expiry = Instant.now().plus(Stage.KEY_LIFETIME);
         List<PostEvidence.Request> requests = new ArrayList<>();
         List<CompletableFuture<?>> callers = new ArrayList<>();
         for (Kind kind : REQUESTS) {
@@ -74,6 +76,9 @@ public final class WebTrials {
         callers.forEach(CompletableFuture::join);
         String other = call(name, "take", requests.size());
         requests.add(new PostEvidence.Request(Kind.KEY_TAKEN, insist(stage, stage.token, name + "/0", other, random)));
+        if (Instant.now().isAfter(expiry)) {
+            System.out.println("The POSTs to " + name + " took longer than a key lasts, so one may rightly run again.");
+        }
         requests.forEach(request -> noteAbandoned(stage, name, request));
         return () -> new PostEvidence(requests, stage.await(target.read()));
     }
@@ -137,20 +142,16 @@ public final class WebTrials {
             case KEY_TAKEN -> Optional.of(vat + "/0");
             case KEYED, UNKEYED -> Optional.empty();
         };
-        Runnable excuse = () -> failure.ifPresent(stage.abandoned::add);
-        request.replies().stream().filter(WebReply::callsForRetry).forEach(_ -> excuse.run());
+        request.replies().stream()
+                .filter(WebReply::callsForRetry)
+                .forEach(_ -> failure.ifPresent(stage.abandoned::add));
         if (request.kind() == Kind.KEY_TAKEN) {
-            // A node that ends just after it has answered may not have saved that it looked.
-            stage.cluster
-                    .node(request.replies().getLast().node())
-                    .process()
-                    .ifPresentOrElse(
-                            process -> {
-                                var _ = process.onExit()
-                                        .orTimeout(5, TimeUnit.SECONDS)
-                                        .thenRun(excuse);
-                            },
-                            excuse);
+            Node answerer = stage.cluster.node(request.replies().getLast().node());
+            var _ = answerer.process()
+                    .map(ProcessHandle::onExit)
+                    .orElseGet(() -> CompletableFuture.completedFuture(null))
+                    .orTimeout(5, TimeUnit.SECONDS)
+                    .thenRun(() -> failure.ifPresent(stage.answeredLast::add));
         }
     }
 

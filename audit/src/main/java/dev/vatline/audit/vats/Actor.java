@@ -3,6 +3,7 @@ package dev.vatline.audit.vats;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,4 +28,8 @@ public interface Actor extends Remote {
     Account newAccount(long cents);
 
     Alarm newAlarm();
+
+    Bead newBead();
+
+    Bead giveBack(Bead bead, Duration delay);
 }

@@ -67,6 +67,21 @@ public final class Player extends Durable<PlayerSteps> implements Actor, PlayerS
         return new AlarmClock();
     }
 
+    @Override
+    public Bead newBead() {
+        return new RingBead();
+    }
+
+    @Override
+    public Bead giveBack(Bead bead, Duration delay) {
+        return after(delay).answer(bead);
+    }
+
+    @Override
+    public Bead answer(Bead bead) {
+        return bead;
+    }
+
     private final class Turn implements Holder {
         @Override
         public Actor actor(int index) {

@@ -6,5 +6,7 @@ import java.util.List;
 interface PlayerSteps {
     Target resume(Target reference, boolean takeValue, List<Move> plan);
 
+    Bead answer(Bead bead);
+
     Promise<List<Integer>> gather(List<Promise<Integer>> results);
 }

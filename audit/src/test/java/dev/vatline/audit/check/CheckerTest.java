@@ -82,11 +82,11 @@ final class CheckerTest {
         Outcome ran = Outcome.SUCCEEDED;
         Outcome cut = Outcome.REFUSED_BY_CUT;
         int cap = Producer.NOTE_BYTES;
-        assertThat(violated(new FloodEvidence(cap, false, List.of(ran, cut, cut, ran), receipts(0, 3))))
+        assertThat(violated(new FloodEvidence(cap, List.of(ran, cut, cut, ran), receipts(0, 3))))
                 .isEmpty();
-        assertThat(violated(new FloodEvidence(cap, false, List.of(ran, cut, ran, ran), receipts(0, 2, 3))))
+        assertThat(violated(new FloodEvidence(cap, List.of(ran, cut, ran, ran), receipts(0, 2, 3))))
                 .containsExactly(Claim.FAIL_STOP);
-        assertThat(violated(new FloodEvidence(cap, false, List.of(ran, cut, cut, ran), receipts(0, 1, 3))))
+        assertThat(violated(new FloodEvidence(cap, List.of(ran, cut, cut, ran), receipts(0, 1, 3))))
                 .contains(Claim.EXACTLY_ONCE);
     }
 

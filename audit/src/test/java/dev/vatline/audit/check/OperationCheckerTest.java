@@ -9,6 +9,7 @@ import dev.vatline.audit.vats.Streak;
 import dev.vatline.audit.vats.Teller.Books;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Records of backups, changes of nodes, and chains between regions. */
@@ -34,6 +35,24 @@ final class OperationCheckerTest {
     void rejectsAKeyThatWasRestoredWithoutItsEffectOrTheReverse() {
         assertThat(moment(kept(0), resent(2))).containsExactly(Claim.RESTORED_SESSIONS);
         assertThat(moment(kept(0), resent(0), resent(1), resent(2))).containsExactly(Claim.RESTORED_SESSIONS);
+    }
+
+    @Test
+    void rejectsAnAuditLogThatLosesRepeatsOrNeverEndsAChange() {
+        assertThat(listed(true, "done")).isEmpty();
+        assertThat(listed(false)).isEmpty();
+        assertThat(listed(true)).containsExactly(Claim.AUDIT_LOG);
+        assertThat(listed(true, "failed: no")).containsExactly(Claim.AUDIT_LOG);
+        assertThat(listed(true, "done", "done")).containsExactly(Claim.AUDIT_LOG);
+        assertThat(listed(false, "started")).containsExactly(Claim.AUDIT_LOG);
+    }
+
+    private static Set<Claim> listed(boolean hasSucceeded, String... outcomes) {
+        return violated(new LogEvidence(
+                List.of(new LogEvidence.Asked("move bob", hasSucceeded)),
+                Stream.of(outcomes)
+                        .map(outcome -> new LogEvidence.Entry("move bob", "admin", outcome))
+                        .toList()));
     }
 
     @Test

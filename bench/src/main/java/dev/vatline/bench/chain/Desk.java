@@ -6,12 +6,15 @@ import java.time.Duration;
 
 /** Sends one vat's share of the peak load, and checks every answer. */
 interface Desk extends Remote {
+    /** Keeps this many promises unresolved while it runs. If it has more, the rest are not replaced. */
+    Promise<Void> keep(int promises, Duration limit);
+
     /**
-     * Starts operations at random times, whatever became of earlier ones, and keeps some promises unresolved.
+     * Starts operations at random times, whatever became of earlier ones.
      *
      * @param limit when it stops by itself, in case its generator has died
      */
-    Promise<Void> start(double callsPerSecond, int promises, Duration limit);
+    Promise<Void> start(double callsPerSecond, Duration limit);
 
     /** Keeps this many operations under way, however fast they end. */
     Promise<Void> saturate(int operations, Duration limit);

@@ -26,6 +26,7 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
     private double dueMillis;
     private long stopMillis;
     private int saturation;
+    private int wantedHeld;
     private long operations;
     private long checksum;
     private long calls;
@@ -46,12 +47,19 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
     }
 
     @Override
-    public Promise<Void> start(double callsPerSecond, int promises, Duration limit) {
+    public Promise<Void> keep(int promises, Duration limit) {
         stopMillis = now().plus(limit).toEpochMilli();
-        running = true;
-        for (int i = 0; i < promises; i++) {
+        wantedHeld = promises;
+        while (held < wantedHeld) {
             hold(Mix.unit(nextId()));
         }
+        return Promise.done();
+    }
+
+    @Override
+    public Promise<Void> start(double callsPerSecond, Duration limit) {
+        stopMillis = now().plus(limit).toEpochMilli();
+        running = true;
         meanGapMillis = 1000 / (callsPerSecond * PeakMix.OPERATIONS_PER_CALL);
         dueMillis = now().toEpochMilli() + gapMillis(nextId());
         tick();
@@ -102,7 +110,7 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
         held--;
         if (!answer.succeeded() || answer.get() != id) {
             wrong++;
-        } else if (running) {
+        } else if (held < wantedHeld && now().toEpochMilli() < stopMillis) {
             hold(1);
         }
     }
@@ -111,6 +119,7 @@ final class DeskObject extends Durable<DeskSteps> implements Desk, DeskSteps {
     public Promise<Void> stop() {
         running = false;
         saturation = 0;
+        wantedHeld = 0;
         return Promise.done();
     }
 

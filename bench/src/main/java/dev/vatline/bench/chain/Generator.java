@@ -30,6 +30,9 @@ final class Generator {
     /** For each desk. That is enough for 15,000 calls a second on each node, in spite of the delays between regions. */
     private static final int SATURATING_OPERATIONS = 24;
 
+    /** The search for the capacity ends when the promises' scale is this share of the scale that the cluster carries with them. */
+    private static final double MATCHING_SHARE = 0.8;
+
     private static final Duration MEETING_PATIENCE = Duration.ofMinutes(20);
     private static final Duration STALL = Duration.ofMinutes(2);
 
@@ -78,7 +81,7 @@ final class Generator {
             if (shareOfCapacity.isEmpty()) {
                 return settings.scale();
             }
-            double capacityScale = capacity() / PeakMix.CALLS_PER_NODE_SECOND / layout.nodes;
+            double capacityScale = capacityScale();
             double scale = shareOfCapacity.getAsDouble() * capacityScale;
             figures.put("capacity_scale", capacityScale).put("scale", scale);
             return scale;
@@ -183,29 +186,53 @@ final class Generator {
         });
     }
 
-    /** The calls a second that the cluster answers when it is never short of work. */
-    private double capacity() {
+    /**
+     * The largest scale that the cluster carries when it is never short of work. Unresolved promises grow with the scale and
+     * make each call dearer, so they are added in steps until they match what is carried.
+     */
+    private double capacityScale() {
         progress.accept("measuring the capacity");
-        Results.each(
-                client,
-                desks,
-                desk -> desk.saturate(SATURATING_OPERATIONS, settings.warmUp().plus(Results.PATIENCE)));
-        OpenLoop.sleepUntil(System.nanoTime() + settings.warmUp().toNanos());
-        var first = sample();
-        OpenLoop.sleepUntil(System.nanoTime() + settings.warmUp().dividedBy(3).toNanos());
-        double callsPerSecond = sample().join().callsPerSecondSince(first.join());
-        Results.each(client, desks, Desk::stop);
+        Duration step = settings.warmUp().dividedBy(4);
+        Results.each(client, desks, desk -> desk.saturate(SATURATING_OPERATIONS, limit()));
+        OpenLoop.sleep(step.multipliedBy(2));
+        double carried = carriedScale(step);
+        double promised = 0;
+        while (promised < MATCHING_SHARE * carried) {
+            promised += (carried - promised) / 2;
+            keepPromises(promised);
+            OpenLoop.sleep(step);
+            carried = carriedScale(step);
+            progress.accept("with the promises of scale %.1f, it carries %.1f".formatted(promised, carried));
+        }
+        Results.each(client, desks, desk -> desk.saturate(0, limit()));
         Results.poll(this::readDesks, ledger -> ledger.open() == 0, STALL);
-        return callsPerSecond;
+        return Math.max(promised, carried);
+    }
+
+    private double carriedScale(Duration period) {
+        var first = sample();
+        OpenLoop.sleep(period);
+        return sample().join().callsPerSecondSince(first.join()) / PeakMix.CALLS_PER_NODE_SECOND / layout.nodes;
+    }
+
+    private void keepPromises(double scale) {
+        int promises = (int) Math.ceil(PeakMix.PROMISES_PER_NODE * nodesPerDesk() * scale);
+        Results.each(client, desks, desk -> desk.keep(promises, limit()));
     }
 
     private void startDesks(double scale) {
-        double nodesPerDesk = (double) layout.nodes / layout.stations.size();
-        double callsPerSecond = PeakMix.CALLS_PER_NODE_SECOND * nodesPerDesk * scale;
-        int promises = (int) Math.ceil(PeakMix.PROMISES_PER_NODE * nodesPerDesk * scale);
-        Duration limit = settings.warmUp().plus(settings.length()).plus(Results.PATIENCE);
-        Results.each(client, desks, desk -> desk.start(callsPerSecond, promises, limit));
+        keepPromises(scale);
+        double callsPerSecond = PeakMix.CALLS_PER_NODE_SECOND * nodesPerDesk() * scale;
+        Results.each(client, desks, desk -> desk.start(callsPerSecond, limit()));
         meet("started");
+    }
+
+    private double nodesPerDesk() {
+        return (double) layout.nodes / layout.stations.size();
+    }
+
+    private Duration limit() {
+        return settings.warmUp().plus(settings.length()).plus(Results.PATIENCE);
     }
 
     private record Sample(Ledger ledger, long nanos) {

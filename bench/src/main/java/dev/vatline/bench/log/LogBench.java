@@ -3,14 +3,11 @@ package dev.vatline.bench.log;
 import dev.vatline.base.Rows;
 import dev.vatline.bench.load.Figures;
 import dev.vatline.bench.load.Latencies;
+import dev.vatline.cluster.Ports;
 import dev.vatline.log.ReplicaStatus;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.tls.Authority;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,7 +22,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Measures one group's log with no kernel above it. The replicas share this process, and talk over TLS on loopback. It
@@ -64,10 +60,7 @@ public final class LogBench {
     private LogBench(Plan plan, RealDisk folder) {
         this.plan = plan;
         this.folder = folder;
-        this.addresses = Stream.generate(LogBench::freeAddress)
-                .distinct()
-                .limit(plan.replicas)
-                .toList();
+        this.addresses = Ports.free(plan.replicas);
     }
 
     /** Works in a new folder within {@code parent}, and deletes it. */
@@ -193,13 +186,5 @@ public final class LogBench {
 
     private static long cpuNanos() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
-    }
-
-    private static Address freeAddress() {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot find a free port: " + e, e);
-        }
     }
 }

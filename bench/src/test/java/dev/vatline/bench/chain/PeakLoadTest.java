@@ -62,7 +62,8 @@ class PeakLoadTest {
                         Blueprint.of(StationVat.class, plan, number).onKernel(plan.regionOf(number)))));
         List<Desk> desks = Results.each(client, stations, station -> Promise.of(station.open(numbers)));
 
-        Results.each(client, desks, desk -> desk.start(100, 30, Duration.ofSeconds(10)));
+        Results.each(client, desks, desk -> desk.keep(30, Duration.ofSeconds(10)));
+        Results.each(client, desks, desk -> desk.start(100, Duration.ofSeconds(10)));
         world.run(Duration.ofSeconds(15));
         Results.each(client, stations, Station::releaseAll);
         world.assertTablesEmpty();

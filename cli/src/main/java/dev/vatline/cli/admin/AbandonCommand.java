@@ -54,6 +54,12 @@ public final class AbandonCommand implements Callable<Integer> {
                     "Also renew every stranded reference. Later calls on it then run, though earlier ones were lost.")
     private boolean renews;
 
+    @Option(
+            names = "--forget-keys",
+            description = "Also accept the idempotency keys and session names that the lost kernels may have had."
+                    + " A retry of a request from before the loss then runs again.")
+    private boolean forgetsKeys;
+
     @Mixin
     private ClusterOptions cluster = new ClusterOptions();
 
@@ -73,6 +79,14 @@ public final class AbandonCommand implements Callable<Integer> {
                 System.out.printf("Abandoned %s: %s.%n", Words.count(lost.size(), "kernel"), lost);
             }
             print(salvage(operator));
+            if (forgetsKeys) {
+                try (Client client = Client.connect(cluster.operatorOptions().inRegion(null))) {
+                    client.await(client.frontDesk().forgetLostKeys());
+                }
+            } else if (!lost.isEmpty()) {
+                System.out.println("Keys and session names that they may have had are refused with KeyLost, until they"
+                        + " would have expired. Once no caller is retrying, run `vatline abandon --forget-keys`.");
+            }
         }
         return 0;
     }
@@ -91,7 +105,7 @@ public final class AbandonCommand implements Callable<Integer> {
             }
             lost.addAll(map.kernelsLostWith(region));
         }
-        lost.removeIf(kernel -> map.kernel(kernel).isAbandoned());
+        lost.removeIf(kernel -> map.kernel(kernel).isGone());
         if (lost.isEmpty() && map.heirs().isEmpty()) {
             throw new IllegalArgumentException(
                     region == null

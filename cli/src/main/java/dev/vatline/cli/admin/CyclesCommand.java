@@ -3,6 +3,7 @@ package dev.vatline.cli.admin;
 import dev.vatline.node.diagnosis.Cycles;
 import dev.vatline.node.diagnosis.Probe;
 import dev.vatline.node.diagnosis.Words;
+import java.security.SecureRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -13,12 +14,12 @@ import picocli.CommandLine.Option;
         description = "Find objects that are kept alive only by a cycle, across kernels.",
         footer = {
             "",
-            "It reads every reference in the cluster, and changes nothing. Ending one vat of",
-            "a cycle frees the rest."
+            "It reads every reference in the cluster, at one consistent cut. The node that leads",
+            "the map collects cycles by itself, if their search fits in an eighth of its heap."
         },
         exitCodeListHeading = Diagnosis.EXIT_HEADING,
         exitCodeList = {
-            "0:There are none.",
+            "0:There are none, or they have been collected.",
             "1:Not every kernel answered, or the token has no right to administer.",
             Diagnosis.MISUSED,
             "3:There are some."
@@ -31,9 +32,14 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
             description = "How many groups to show, largest first.")
     private int limit = 10;
 
+    @Option(names = "--collect", description = "Collect them now.")
+    private boolean collects;
+
     @Override
     Cycles gather(Probe probe) {
-        return Cycles.find(probe, limit);
+        var search = new Cycles.Search(
+                new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / 4 * 3);
+        return collects ? Cycles.collect(probe, search, limit) : Cycles.find(probe, search, limit);
     }
 
     @Override
@@ -41,7 +47,8 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
         say(
                 found.groupCount() == 0
                         ? "No object is kept alive only by a cycle."
-                        : "Kept alive only by cycles: " + Words.count(found.objectCount(), "object") + " in "
+                        : (collects ? "Collected: " : "Kept alive only by cycles: ")
+                                + Words.count(found.objectCount(), "object") + " in "
                                 + Words.count(found.groupCount(), "group") + ".");
         for (Cycles.Group group : found.cycles()) {
             say("");
@@ -56,6 +63,6 @@ public final class CyclesCommand extends Diagnosis<Cycles> {
 
     @Override
     int exitCode(Cycles found) {
-        return found.groupCount() == 0 ? ExitCode.OK : ATTENTION;
+        return collects || found.groupCount() == 0 ? ExitCode.OK : ATTENTION;
     }
 }

@@ -59,6 +59,9 @@ abstract class Diagnosis<T> implements Callable<Integer> {
         }
     }
 
+    /** Comes before the cluster is contacted. */
+    void checkArguments() {}
+
     abstract T gather(Probe probe);
 
     abstract void print(T result);
@@ -67,6 +70,7 @@ abstract class Diagnosis<T> implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
+        checkArguments();
         try (Operator operator = new Operator(cluster)) {
             Probe probe = operator.probe(this::progress);
             T result = gather(probe);

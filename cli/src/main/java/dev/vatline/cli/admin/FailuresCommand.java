@@ -10,9 +10,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** {@code vatline failures}. */
-@Command(
-        name = "failures",
-        description = "List, retry or dismiss the failures that nobody observed: of timers, steps and one-way calls.")
+@Command(name = "failures", description = "List, retry or dismiss the failures that no caller is known to have seen.")
 public final class FailuresCommand extends IncidentsCommand {
     @Option(names = "--dismiss", paramLabel = "ID|all", split = ",", description = "Forget these, and their messages.")
     private List<String> dismissals = new ArrayList<>();
@@ -39,5 +37,9 @@ public final class FailuresCommand extends IncidentsCommand {
                     (it.times() > 1 ? it.times() + " times " : "") + it.type() + ": " + it.message());
         }
         System.out.print(failures.isEmpty() ? "No failures." + System.lineSeparator() : columns);
+        if (!failures.stream().allMatch(Incident::canRetry)) {
+            System.out.println("RETRY is no where that could do something twice, or the call could not be kept."
+                    + " Deal with those at their source, and dismiss them.");
+        }
     }
 }

@@ -4,12 +4,14 @@ import dev.vatline.cli.ClusterOptions;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.FromNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,9 +36,16 @@ public final class NodesCommand {
 
         int make(Amendment amendment, Predicate<AdminReply.Reports> isDone, String done)
                 throws IOException, InterruptedException {
+            return make(List.of(amendment), isDone, done);
+        }
+
+        int make(List<Amendment> amendments, Predicate<AdminReply.Reports> isDone, String done)
+                throws IOException, InterruptedException {
             try (Operator operator = new Operator(cluster)) {
-                checkNewcomer(operator, amendment);
-                operator.amend(amendment);
+                for (Amendment amendment : amendments) {
+                    checkNewcomer(operator, amendment);
+                    operator.amend(amendment);
+                }
                 if (waitSeconds > 0 && isDone.test(operator.await(isDone, Duration.ofSeconds(waitSeconds)))) {
                     System.out.println(done);
                     return 0;
@@ -62,14 +71,27 @@ public final class NodesCommand {
                 name + " has joined.");
     }
 
-    @Command(name = "drain", description = "Move a node's replicas to the rest of its region, and then remove it.")
+    @Command(
+            name = "drain",
+            description =
+                    "Move a node's replicas to the rest of its region, retire the kernels that are then too many, and remove it.")
     int drain(
             @Parameters(paramLabel = "NAME", description = "As in its configuration and certificate.") String name,
+            @Option(
+                            names = "--keep-kernels",
+                            description = "Retire no kernel, as when another node is about to be added.")
+                    boolean keepsKernels,
             @Mixin Change change)
             throws IOException, InterruptedException {
+        List<Integer> surplus;
+        try (Operator operator = new Operator(change.cluster)) {
+            Charter charter = operator.charter();
+            surplus = keepsKernels ? List.of() : charter.kernelsTooManyWithout(name);
+        }
+        Amendment drain = new Amendment.Drain(name);
         return change.make(
-                new Amendment.Drain(name),
-                reports -> reports.map().named(name) == null,
+                surplus.isEmpty() ? List.of(drain) : List.of(drain, new Amendment.Retire(surplus, "")),
+                reports -> reports.map().named(name) == null && surplus.stream().allMatch(reports.map()::isRetired),
                 name + " has been drained and removed. It stops by itself.");
     }
 

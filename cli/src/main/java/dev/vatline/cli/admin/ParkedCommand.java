@@ -28,6 +28,9 @@ public final class ParkedCommand extends IncidentsCommand {
     @Option(names = "--reason", paramLabel = "TEXT", description = "The message of the failures.")
     private String reason = "an operator gave up on the turn";
 
+    @Option(names = "--stacks", description = "Show each turn's stack and causes.")
+    private boolean showsStacks;
+
     public ParkedCommand() {
         super(Space.PARKED_TURNS, "parked");
     }
@@ -55,5 +58,12 @@ public final class ParkedCommand extends IncidentsCommand {
                     it.type() + ": " + it.message());
         }
         System.out.print(turns.isEmpty() ? "No turn is parked." + System.lineSeparator() : columns);
+        if (showsStacks) {
+            for (Incident it : turns) {
+                Diagnosis.say("");
+                Diagnosis.say(it.id() + (it.stack().isEmpty() ? " has no stack." : ":"));
+                it.stack().lines().forEach(line -> Diagnosis.say("  " + line));
+            }
+        }
     }
 }

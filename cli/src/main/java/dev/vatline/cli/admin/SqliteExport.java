@@ -4,7 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.cli.Json;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Parcel;
-import dev.vatline.kernel.vat.CutReader;
+import dev.vatline.kernel.host.CutReader;
 import dev.vatline.node.backup.Restore;
 import dev.vatline.node.diagnosis.TableKeys;
 import dev.vatline.values.PlainValues;
@@ -77,7 +77,7 @@ final class SqliteExport implements CutReader.Listener {
                 vatNames.get(vat),
                 Names.show(object),
                 PlainValues.label(state.bytes()),
-                json(items(state).getLast()));
+                json(PlainValues.fieldsOf(items(state))));
     }
 
     @Override

@@ -52,6 +52,7 @@ public final class StatusCommand implements Callable<Integer> {
             int kernel,
             String region,
             @Nullable String leader,
+            @Nullable Integer term,
             List<String> replicas,
             @Nullable Census census) {}
 
@@ -137,6 +138,7 @@ public final class StatusCommand implements Callable<Integer> {
                 seat.kernel(),
                 seat.region(),
                 lead == null ? null : map.node(lead.node()).name(),
+                lead == null ? null : lead.report().term(),
                 seat.replicas().stream().map(node -> map.node(node).name()).toList(),
                 lead == null ? null : lead.report().census());
     }

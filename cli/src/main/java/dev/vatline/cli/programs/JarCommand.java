@@ -37,6 +37,20 @@ abstract class JarCommand extends Connected {
 
     @Override
     final void run(Client client) throws IOException {
+        byte[] bytes = read(jar);
+        String program =
+                name == null ? jar.getFileName().toString().replaceFirst("(?i)(-[0-9]+\\.[0-9].*)?\\.jar$", "") : name;
+        if (onlyChecks) {
+            await(client, client.frontDesk().check(program, bytes, intent()));
+            print(Map.of("accepted", program), "The jar would be accepted as " + program + ". Nothing has changed.");
+            return;
+        }
+        ProgramInfo info =
+                await(client, client.frontDesk().deploy(program, bytes, intent(), Optional.ofNullable(reach)));
+        print(info, ProgramsCommand.describe(info));
+    }
+
+    static byte[] read(Path jar) throws IOException {
         if (Files.isDirectory(jar)) {
             throw new IllegalArgumentException(jar + " is a folder: name the jar that 'mvn package' puts in target");
         }
@@ -44,16 +58,6 @@ abstract class JarCommand extends Connected {
             throw new IllegalArgumentException(jar + " is larger than " + (Jar.MAX_BYTES >> 20)
                     + " MiB: leave out the libraries that only its client uses");
         }
-        String program =
-                name == null ? jar.getFileName().toString().replaceFirst("(?i)(-[0-9]+\\.[0-9].*)?\\.jar$", "") : name;
-        if (onlyChecks) {
-            await(client, client.frontDesk().check(program, Files.readAllBytes(jar), intent()));
-            print(Map.of("accepted", program), "The jar would be accepted as " + program + ". Nothing has changed.");
-            return;
-        }
-        ProgramInfo info = await(
-                client,
-                client.frontDesk().deploy(program, Files.readAllBytes(jar), intent(), Optional.ofNullable(reach)));
-        print(info, ProgramsCommand.describe(info));
+        return Files.readAllBytes(jar);
     }
 }

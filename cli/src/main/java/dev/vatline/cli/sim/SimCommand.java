@@ -49,6 +49,9 @@ public final class SimCommand implements Callable<Integer> {
             description = "Give every cluster three regions, with a replica of each kernel in each.")
     private boolean spread;
 
+    @Option(names = "--gathered", description = "As --spread, with most vats in one region, where they run ahead.")
+    private boolean gathered;
+
     @Option(names = "--moves", description = "Move vats from kernel to kernel in every run, and not only in some.")
     private boolean moves;
 
@@ -71,7 +74,10 @@ public final class SimCommand implements Callable<Integer> {
         Usage.require(
                 spec, nodes == null || (nodes >= 1 && nodes <= MOST_NODES), "--nodes must be from 1 to " + MOST_NODES);
         Usage.require(spec, !story || runs == 1, "--story needs --runs 1");
-        Usage.require(spec, !spread || nodes == null, "--spread chooses its own number of nodes");
+        Usage.require(
+                spec,
+                !(spread || gathered) || nodes == null,
+                "--spread and --gathered choose their own number of nodes");
         silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(setting(each)), this::showProgress);
@@ -83,7 +89,8 @@ public final class SimCommand implements Callable<Integer> {
             out.printf(
                     "Seed %d fails. To run it again: vatline sim --runs 1 --seed %1$d%s%n%s%n",
                     example.setting().seed(),
-                    (spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes) + (moves ? " --moves" : ""),
+                    (gathered ? " --gathered" : spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes)
+                            + (moves ? " --moves" : ""),
                     shrink ? example.shrunk() : example);
         }
         out.println(
@@ -105,9 +112,11 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private Setting setting(long ofSeed) {
-        Setting setting = spread
-                ? Setting.spread(ofSeed)
-                : Setting.of(ofSeed, nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes));
+        Setting setting = gathered
+                ? Setting.gathered(ofSeed)
+                : spread
+                        ? Setting.spread(ofSeed)
+                        : Setting.of(ofSeed, nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes));
         return moves ? setting.withMoves() : setting;
     }
 

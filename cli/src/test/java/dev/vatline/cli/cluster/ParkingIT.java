@@ -53,6 +53,7 @@ class ParkingIT extends OnThreeNodes {
         assertThat(status.output()).contains("parked turns: 1, with 1 more").doesNotContain("healthy");
         assertThat(launcher.succeed("why " + waiting).output())
                 .contains("is parked by ArithmeticException", "Bank.java:13");
+        assertThat(launcher.succeed("parked --stacks").output()).containsPattern("  at .*\\(Bank.java:13\\)");
         JsonNode parked = launcher.succeed("parked --json").json().at("/parked/0");
         assertThat(parked.get("vat").asString()).isEqualTo("bank");
         assertThat(launcher.succeed("parked --fail " + parked.get("id").asString())

@@ -4,10 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.cli.web.Scripts;
+import dev.vatline.cluster.Ports;
 import java.io.File;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -39,10 +38,8 @@ record Postgres(Path programs, Path folder, int port) implements AutoCloseable {
                     folder,
                     folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
         }
-        Postgres server;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            server = new Postgres(programs.orElseThrow(), folder, free.getLocalPort());
-        }
+        Postgres server = new Postgres(
+                programs.orElseThrow(), folder, Ports.free(1).getFirst().port());
         server.run("initdb", "--no-sync", "--no-locale", "--auth=trust", "--username=test");
         server.start();
         return server;

@@ -98,6 +98,8 @@ class DiagnosisIT {
         ann.tangle(bob);
         client.await(ann.ping());
         assertThat(run(3, "cycles")).contains("2 objects in kernels [1, 2]");
+        assertThat(run(0, "cycles", "--collect")).contains("Collected: 2 objects");
+        assertThat(run(0, "cycles")).contains("No object");
 
         assertThat(run(3, "break", name)).contains("was not broken");
         JsonNode waits = json(0, "why", name, "--json").get("waits");

@@ -7,7 +7,9 @@ import dev.vatline.cluster.LocalCluster;
 import dev.vatline.cluster.LocalNode;
 import dev.vatline.examples.settlement.Bank;
 import dev.vatline.examples.settlement.Branch;
+import dev.vatline.gateway.typescript.TypeScript;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,9 +36,17 @@ class GatewayIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen"})
+    @ValueSource(strings = {"calls", "order", "manual", "tokens", "unseen", "errors"})
     void fromNode(String subject) throws Exception {
         Scripts.run(cluster, "gateway/" + subject + ".test.js");
+    }
+
+    @Test
+    void fromTypeScript() throws Exception {
+        Scripts.run(
+                cluster,
+                "gateway/typescript.test.js",
+                Map.of("DECLARATIONS", TypeScript.declare(List.of(Player.class))));
     }
 
     @Test

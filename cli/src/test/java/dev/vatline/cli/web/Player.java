@@ -3,6 +3,7 @@ package dev.vatline.cli.web;
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Durable;
+import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Resolver;
@@ -54,6 +55,11 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Promise<Double> inverse(double number) {
+        return Promise.of(1 / number);
+    }
+
+    @Override
     public Promise<Object> echo(Object value) {
         return Promise.of(value);
     }
@@ -102,6 +108,11 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     @Override
     public Promise<List<Playground>> selves(int count) {
         return Promise.of(Collections.nCopies(count, this));
+    }
+
+    @Override
+    public Promise<Void> failWith(String details) {
+        throw new Failure(Failure.Certainty.THREW, "MadeUp", "", "a test", details);
     }
 
     @Override

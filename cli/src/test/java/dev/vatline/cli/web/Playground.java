@@ -23,6 +23,8 @@ interface Playground extends Remote {
 
     Promise<Object> echo(Object value);
 
+    Promise<Double> inverse(double number);
+
     Promise<Invoice> invoice(Invoice invoice);
 
     Promise<Sample> sample(long seed);
@@ -41,6 +43,9 @@ interface Playground extends Remote {
     Promise<List<Playground>> selves(int count);
 
     Promise<Void> refuse(String why);
+
+    /** Throws a failure that has these details. */
+    Promise<Void> failWith(String details);
 
     /** Returns how many items it then has. */
     Promise<Integer> add(Object item);

@@ -1,5 +1,6 @@
 package dev.vatline.cli.web;
 
+import static java.net.http.HttpRequest.BodyPublishers.ofString;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,6 +37,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Plain HTTP calls, and what the web port does with requests that are wrong, large or slow. */
 @Timeout(120)
 class WebPortIT {
+    private static final List<HttpClient> CALLERS = new ArrayList<>();
+
     private static LocalCluster cluster;
     private static SSLContext tls;
     private static HttpClient http;
@@ -62,6 +65,7 @@ class WebPortIT {
     @AfterAll
     static void stop() {
         http.shutdownNow();
+        CALLERS.forEach(HttpClient::shutdownNow);
         cluster.close();
     }
 
@@ -91,8 +95,15 @@ class WebPortIT {
 
     @Test
     void aKeyRunsItsCallOnceOnAnyNodeThroughACrash() {
+        List<HttpClient> callers = IntStream.range(0, 30)
+                .mapToObj(attempt -> connect(node(attempt % 3)))
+                .toList();
         List<CompletableFuture<String>> racing = IntStream.range(0, 30)
-                .mapToObj(attempt -> post(node(attempt % 3), "key-" + attempt / 3, add("play-1", attempt / 3)))
+                .mapToObj(attempt -> post(
+                        callers.get(attempt),
+                        node(attempt % 3),
+                        "key-" + attempt / 3,
+                        ofString(add("play-1", attempt / 3))))
                 .toList();
         List<String> firsts = racing.stream().map(CompletableFuture::join).toList();
         assertThat(Set.copyOf(firsts)).hasSize(10).allMatch(answer -> answer.startsWith("200 "));
@@ -222,11 +233,22 @@ class WebPortIT {
     @Test
     void largeBodiesTakeTurnsWhenTogetherTheyWouldFillTheHeap() {
         String body = "{\"vat\": \"play-0\", \"method\": \"name\"" + " ".repeat(15 << 20) + "}";
-        var publisher = HttpRequest.BodyPublishers.ofString(body);
-        List<CompletableFuture<String>> answers = IntStream.range(0, 30)
-                .mapToObj(_ -> post(node(0), null, publisher))
+        var publisher = ofString(body);
+        List<HttpClient> callers =
+                IntStream.range(0, 30).mapToObj(_ -> connect(node(0))).toList();
+        List<CompletableFuture<String>> answers = callers.stream()
+                .map(caller -> post(caller, node(0), null, publisher))
                 .toList();
         assertThat(answers.stream().map(CompletableFuture::join)).containsOnly("200 {\"result\":\"play-0\"}");
+    }
+
+    /** A caller whose connection is open. Many handshakes at once can outlast the port's limit on a busy machine. */
+    private static HttpClient connect(LocalNode node) {
+        HttpClient caller = HttpClient.newBuilder().sslContext(tls).build();
+        CALLERS.add(caller);
+        var call = ofString("{\"vat\": \"play-0\", \"method\": \"name\"}");
+        assertThat(post(caller, node, null, call).join()).startsWith("200 ");
+        return caller;
     }
 
     private static LocalNode node(int number) {
@@ -238,17 +260,18 @@ class WebPortIT {
     }
 
     private static CompletableFuture<String> post(LocalNode node, String key, String body) {
-        return post(node, key, HttpRequest.BodyPublishers.ofString(body));
+        return post(http, node, key, ofString(body));
     }
 
-    private static CompletableFuture<String> post(LocalNode node, String key, HttpRequest.BodyPublisher body) {
+    private static CompletableFuture<String> post(
+            HttpClient caller, LocalNode node, String key, HttpRequest.BodyPublisher body) {
         HttpRequest.Builder request = HttpRequest.newBuilder(node.web().resolve("/call"))
                 .header("Authorization", "Bearer " + cluster.operatorOptions().token())
                 .POST(body);
         if (key != null) {
             request.header("Idempotency-Key", key);
         }
-        return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+        return caller.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
                 .thenApply(response ->
                         response.statusCode() + " " + response.body().strip());
     }

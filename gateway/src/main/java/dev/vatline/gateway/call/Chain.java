@@ -30,7 +30,7 @@ public record Chain(@Nullable Promise<?> first, Promise<?> last) {
     }
 
     static Failure with(Certainty certainty, Failure failure) {
-        return new Failure(certainty, failure.type(), failure.message(), failure.origin());
+        return new Failure(certainty, failure.type(), failure.message(), failure.origin(), failure.details());
     }
 
     private static @Nullable Certainty certainty(Promise<?> result) {

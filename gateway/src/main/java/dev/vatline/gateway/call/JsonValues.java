@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.base.Names;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
@@ -99,7 +99,7 @@ public final class JsonValues {
     }
 
     /** Plain data as it is. */
-    static String write(@Nullable Object data) {
+    public static String write(@Nullable Object data) {
         return MAPPER.writeValueAsString(data);
     }
 
@@ -192,7 +192,7 @@ public final class JsonValues {
     }
 
     private static @Nullable Object shown(@Nullable Object value, Map<String, Remote> references) {
-        Handle handle = References.handleOf(value);
+        NameHandle handle = References.handleOf(value);
         if (handle != null) {
             if (value instanceof Remote reference && Names.kind(handle.name()) != Names.Kind.RESOLVER) {
                 references.put(handle.show(), reference);

@@ -9,12 +9,12 @@ import dev.vatline.api.Remote;
 import dev.vatline.base.Limits;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.ResendGuard;
-import dev.vatline.gateway.session.Sessions;
 import dev.vatline.gateway.session.SharedCall;
+import dev.vatline.gateway.session.WebSessions;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
-import dev.vatline.gateway.web.Reply;
 import dev.vatline.gateway.web.Request;
-import dev.vatline.gateway.web.Routes;
+import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.runtime.host.KeyedCalls;
 import dev.vatline.values.Outcomes;
@@ -49,7 +49,7 @@ public final class PlainCall {
     private final List<Hop> hops;
     private final @Nullable Trace trace;
 
-    private PlainCall(Request request, Sessions sessions) {
+    private PlainCall(Request request, WebSessions sessions) {
         Map<?, ?> body = read(request.body());
         hops = hops(body);
         if (!(body.get("vat") instanceof String name)) {
@@ -61,8 +61,8 @@ public final class PlainCall {
         relay = call.relay();
     }
 
-    public static void addRoutes(Routes routes, Sessions sessions) {
-        Routes.Handler unkeyed = new ResendGuard(
+    public static void addRoutes(WebRoutes routes, WebSessions sessions) {
+        WebRoutes.Handler unkeyed = new ResendGuard(
                 sessions,
                 request -> new PlainCall(request, sessions).start(null),
                 (_, why) -> show(why).now());
@@ -72,7 +72,7 @@ public final class PlainCall {
         });
     }
 
-    private CompletionStage<Reply> start(@Nullable String key) {
+    private CompletionStage<HttpReply> start(@Nullable String key) {
         call.whenThereIsRoom(() -> {
             try {
                 if (key == null) {
@@ -127,9 +127,12 @@ public final class PlainCall {
             answer(new Chain(results.first().orElse(null), results.last()));
         } else {
             // What a host refuses, it refuses on every attempt. After any other failure an earlier one may have run.
-            boolean isRefused =
-                    failure.certainty() == Certainty.THREW || failure.type().equals("TooLarge");
-            call.reply().complete(show(Chain.with(isRefused ? Certainty.NOT_RUN : Certainty.UNKNOWN, failure)));
+            boolean isKeyLost = failure.type().equals("KeyLost");
+            boolean isRefused = (failure.certainty() == Certainty.THREW && !isKeyLost)
+                    || failure.type().equals("TooLarge");
+            Failure shown = Chain.with(isRefused ? Certainty.NOT_RUN : Certainty.UNKNOWN, failure);
+            // A 502 would invite retries, one of which would run once the key is no longer refused.
+            call.reply().complete(isKeyLost ? show(410, shown) : show(shown));
         }
     }
 
@@ -141,7 +144,7 @@ public final class PlainCall {
         }
         try {
             Object result = chain.result();
-            Reply reply = json(200, Collections.singletonMap("result", result));
+            HttpReply reply = json(200, Collections.singletonMap("result", result));
             Promise<Void> kept = JsonValues.keepReferences(result, relay.frontDesk());
             if (kept == null) {
                 call.reply().complete(reply);
@@ -154,7 +157,7 @@ public final class PlainCall {
     }
 
     /** A type has a status of its own only if nothing ran: a vat may pass on a failure of any type after it has acted. */
-    private static Reply show(Failure failure) {
+    private static HttpReply show(Failure failure) {
         int status = switch (failure.certainty()) {
             case UNKNOWN -> 502;
             case THREW -> 422;
@@ -167,6 +170,10 @@ public final class PlainCall {
                     default -> 422;
                 };
         };
+        return show(status, failure);
+    }
+
+    private static HttpReply show(int status, Failure failure) {
         Map<String, String> error = new LinkedHashMap<>();
         error.put("type", failure.type());
         error.put("message", failure.message());
@@ -175,8 +182,8 @@ public final class PlainCall {
         return json(status, Map.of("error", error));
     }
 
-    private static Reply json(int status, Map<String, ?> content) {
-        return Reply.of(status, Reply.JSON, (JsonValues.show(content) + "\n").getBytes(UTF_8));
+    private static HttpReply json(int status, Map<String, ?> content) {
+        return HttpReply.of(status, HttpReply.JSON, (JsonValues.show(content) + "\n").getBytes(UTF_8));
     }
 
     private static Map<?, ?> read(byte[] body) {

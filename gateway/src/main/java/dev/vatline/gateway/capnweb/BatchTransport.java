@@ -2,9 +2,9 @@ package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
-import dev.vatline.gateway.session.Budget;
-import dev.vatline.gateway.session.Sessions;
-import dev.vatline.gateway.web.Reply;
+import dev.vatline.gateway.session.CallerMemory;
+import dev.vatline.gateway.session.WebSessions;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.platform.Loop;
 import java.io.ByteArrayOutputStream;
@@ -22,17 +22,17 @@ final class BatchTransport implements Transport {
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Request request;
-    private final Sessions.Shared session;
-    private final Budget.Share share;
+    private final WebSessions.Shared session;
+    private final CallerMemory.Share share;
     private final Conversation conversation;
     private final ByteArrayOutputStream answer = new ByteArrayOutputStream();
-    private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+    private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
     private Loop.Timer ticker;
     private int position;
     private boolean isSaving;
     private boolean isSaved;
 
-    BatchTransport(Request request, Sessions.Shared session, Budget.Share share) {
+    BatchTransport(Request request, WebSessions.Shared session, CallerMemory.Share share) {
         this.request = request;
         this.session = session;
         this.share = share;
@@ -41,13 +41,13 @@ final class BatchTransport implements Transport {
         ticker = request.loop().schedule(TICK_NANOS, this::tick);
     }
 
-    CompletionStage<Reply> start() {
+    CompletionStage<HttpReply> start() {
         conversation.work();
         return reply;
     }
 
     /** Answers without reading any of it. */
-    CompletionStage<Reply> refuse(Failure reason) {
+    CompletionStage<HttpReply> refuse(Failure reason) {
         conversation.abort(reason);
         return reply;
     }
@@ -127,7 +127,7 @@ final class BatchTransport implements Transport {
             ticker.cancel();
             conversation.close();
             session.leave();
-            reply.complete(Reply.of(200, Reply.TEXT, answer.toByteArray()));
+            reply.complete(HttpReply.of(200, HttpReply.TEXT, answer.toByteArray()));
         }
     }
 }

@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Carries out what JavaScript pushes: calls on references, on resolvers and on the main object, and reads of fields. */
 final class Calls {
     private final Relay relay;
-    private final Slots slots;
+    private final ConversationSlots slots;
     private final Guests guests;
     private final Dispatcher dispatcher;
     private @Nullable Trace trace;
 
-    Calls(Relay relay, Slots slots, Guests guests, Dispatcher dispatcher, @Nullable Trace trace) {
+    Calls(Relay relay, ConversationSlots slots, Guests guests, Dispatcher dispatcher, @Nullable Trace trace) {
         this.relay = relay;
         this.slots = slots;
         this.guests = guests;
@@ -31,10 +31,15 @@ final class Calls {
     }
 
     void push(@Nullable Object json, Slot result) {
-        var reading = new Reading(slots, guests);
+        var reading = new MessageReader(slots, guests);
         try {
             if (json instanceof List<?> form && form.size() == 4 && "pipeline".equals(form.getFirst())) {
-                call(reading, Reading.id(form, 1), Reading.list(form, 2), reading.items(Reading.list(form, 3)), result);
+                call(
+                        reading,
+                        MessageReader.id(form, 1),
+                        MessageReader.list(form, 2),
+                        reading.items(MessageReader.list(form, 3)),
+                        result);
             } else {
                 hold(result, reading.finish(reading.value(json)));
             }
@@ -43,7 +48,7 @@ final class Calls {
         }
     }
 
-    private void call(Reading reading, long id, List<?> path, List<@Nullable Object> arguments, Slot result) {
+    private void call(MessageReader reading, long id, List<?> path, List<@Nullable Object> arguments, Slot result) {
         String method = path.isEmpty() ? "" : String.valueOf(path.getLast());
         if (path.isEmpty()) {
             reading.refuse(Problems.unsupported("calling an object as a function: call one of its methods"));

@@ -1,12 +1,12 @@
 package dev.vatline.gateway.capnweb;
 
-import dev.vatline.gateway.session.Budget;
+import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.gateway.session.ResendGuard;
-import dev.vatline.gateway.session.Sessions;
+import dev.vatline.gateway.session.WebSessions;
 import dev.vatline.gateway.web.Access;
-import dev.vatline.gateway.web.Reply;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Request;
-import dev.vatline.gateway.web.Routes;
+import dev.vatline.gateway.web.WebRoutes;
 import java.util.function.Function;
 
 /** Cap'n Web at {@code /rpc}: a GET opens a WebSocket, and a POST is a batch. */
@@ -16,11 +16,11 @@ public final class CapnWeb {
 
     private CapnWeb() {}
 
-    public static void addRoutes(Routes routes, Sessions sessions, Budget budget) {
+    public static void addRoutes(WebRoutes routes, WebSessions sessions, CallerMemory budget) {
         routes.get(
                 "/rpc",
                 Access.ANY_TOKEN,
-                request -> new Reply.Upgrade(
+                request -> new HttpReply.Upgrade(
                                 MESSAGE_BYTES, new SocketTransport(request, sessions.opener(request), budget))
                         .now());
         Function<Request, BatchTransport> batches =

@@ -3,7 +3,7 @@ package dev.vatline.gateway.capnweb;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.call.JsonValues;
-import dev.vatline.gateway.session.Budget;
+import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.platform.Loop;
 import dev.vatline.wire.Trace;
 import java.util.List;
@@ -24,9 +24,9 @@ final class Conversation {
     private final Relay relay;
     private final Loop loop;
     private final Transport transport;
-    private final Budget.Share share;
+    private final CallerMemory.Share share;
     private final Outlet outlet;
-    private final Slots slots;
+    private final ConversationSlots slots;
     private final Dispatcher dispatcher;
     private final Guests guests;
     private final Calls calls;
@@ -36,13 +36,13 @@ final class Conversation {
     private boolean awaitsRoom;
     private boolean isOver;
 
-    Conversation(Relay relay, Loop loop, Transport transport, Budget.Share share, @Nullable Trace trace) {
+    Conversation(Relay relay, Loop loop, Transport transport, CallerMemory.Share share, @Nullable Trace trace) {
         this.relay = relay;
         this.loop = loop;
         this.transport = transport;
         this.share = share;
         outlet = new Outlet(transport);
-        slots = new Slots(relay, loop, share, this::moved);
+        slots = new ConversationSlots(relay, loop, share, this::moved);
         dispatcher = new Dispatcher(relay, loop, slots, share, this::moved);
         guests = new Guests(relay, loop, slots, dispatcher, outlet, share, transport.isTwoWay());
         calls = new Calls(relay, slots, guests, dispatcher, trace);
@@ -154,15 +154,15 @@ final class Conversation {
         switch (message.getFirst()) {
             case String kind
             when kind.equals("push") && message.size() > 1 -> calls.push(message.get(1), slots.nextResult());
-            case String kind when kind.equals("pull") -> pull(Reading.id(message, 1));
-            case String kind when kind.equals("release") -> slots.release(Reading.id(message, 1));
+            case String kind when kind.equals("pull") -> pull(MessageReader.id(message, 1));
+            case String kind when kind.equals("release") -> slots.release(MessageReader.id(message, 1));
             case String kind
             when (kind.equals("resolve") || kind.equals("reject")) && message.size() > 2 ->
-                guests.decided(Reading.id(message, 1), kind.equals("reject"), message.get(2));
+                guests.decided(MessageReader.id(message, 1), kind.equals("reject"), message.get(2));
             case String kind
             when kind.equals("pipe") || kind.equals("stream") -> refuseStream(message, kind.equals("stream"));
             case String kind when kind.equals("abort") -> abort(Problems.unknown("SessionEnded", "the client aborted"));
-            case null, default -> throw Reading.malformed(message);
+            case null, default -> throw MessageReader.malformed(message);
         }
     }
 
@@ -179,7 +179,7 @@ final class Conversation {
 
     /** Both take an id. A write to a stream is answered and released without being asked. */
     private void refuseStream(List<?> message, boolean isWrite) {
-        new Reading(slots, guests).discard(isWrite ? message.getLast() : null);
+        new MessageReader(slots, guests).discard(isWrite ? message.getLast() : null);
         Slot slot = slots.nextResult();
         long id = slot.id;
         slot.isUnseen = false;

@@ -2,9 +2,9 @@ package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
-import dev.vatline.gateway.session.Budget;
+import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.platform.Loop;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
 import dev.vatline.wire.Outcome;
@@ -47,7 +47,7 @@ final class Dispatcher {
         @Nullable
         Object values;
 
-        Set<Handle> passed = Set.of();
+        Set<NameHandle> passed = Set.of();
         boolean hasTarget;
         boolean hasValues;
         boolean awaitsTarget;
@@ -63,8 +63,8 @@ final class Dispatcher {
 
     private final Relay relay;
     private final Loop loop;
-    private final Slots slots;
-    private final Budget.Share share;
+    private final ConversationSlots slots;
+    private final CallerMemory.Share share;
     private final Runnable changed;
     private final SequencedSet<Step> waiting = new LinkedHashSet<>();
     private final Map<Step, List<Runnable>> barriers = new LinkedHashMap<>();
@@ -72,7 +72,7 @@ final class Dispatcher {
     private boolean isScheduled;
 
     /** @param changed hears that waiting calls have gone */
-    Dispatcher(Relay relay, Loop loop, Slots slots, Budget.Share share, Runnable changed) {
+    Dispatcher(Relay relay, Loop loop, ConversationSlots slots, CallerMemory.Share share, Runnable changed) {
         this.relay = relay;
         this.loop = loop;
         this.slots = slots;
@@ -123,7 +123,7 @@ final class Dispatcher {
 
     private void scan() {
         isScheduled = false;
-        Set<Handle> blocked = new HashSet<>();
+        Set<NameHandle> blocked = new HashSet<>();
         List<Runnable> due = new ArrayList<>();
         Step lastKept = null;
         for (Step step : List.copyOf(waiting)) {
@@ -136,7 +136,7 @@ final class Dispatcher {
                 }
             } else {
                 lastKept = step;
-                Handle target = References.handleOf(step.target);
+                NameHandle target = References.handleOf(step.target);
                 if (target != null) {
                     blocked.add(resolved(target));
                 }
@@ -151,7 +151,7 @@ final class Dispatcher {
     }
 
     /** Returns whether the step is over. */
-    private boolean attempt(Step step, Set<Handle> blocked) {
+    private boolean attempt(Step step, Set<NameHandle> blocked) {
         try {
             evaluate(step);
             if (!step.hasTarget || !step.hasValues || (!blocked.isEmpty() && isBehind(step, blocked))) {
@@ -195,14 +195,14 @@ final class Dispatcher {
         }
     }
 
-    private boolean isBehind(Step step, Set<Handle> blocked) {
-        Handle target = References.handleOf(step.target);
+    private boolean isBehind(Step step, Set<NameHandle> blocked) {
+        NameHandle target = References.handleOf(step.target);
         return (target != null && blocked.contains(resolved(target)))
                 || step.passed.stream().anyMatch(passed -> blocked.contains(resolved(passed)));
     }
 
     /** JavaScript may know a promise and its object under two ids. */
-    private Handle resolved(Handle handle) {
+    private NameHandle resolved(NameHandle handle) {
         Scope scope = relay.scope();
         return scope.outcome(handle) instanceof Outcome.Reference(long name) ? scope.handle(name) : handle;
     }

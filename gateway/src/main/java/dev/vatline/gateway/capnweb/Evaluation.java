@@ -4,7 +4,7 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.base.Names;
 import dev.vatline.client.Relay;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
 import dev.vatline.values.Scalar;
@@ -33,10 +33,10 @@ final class Evaluation {
     private final Relay relay;
     private final boolean passesPromises;
     private final List<Consumer<Runnable>> waits = new ArrayList<>(0);
-    private final Set<Handle> references = new HashSet<>();
+    private final Set<NameHandle> references = new HashSet<>();
 
     /** Promises can share their values, so without this a small result could unfold without end. */
-    private @Nullable Map<Handle, @Nullable Object> unfolded;
+    private @Nullable Map<NameHandle, @Nullable Object> unfolded;
 
     /** @param passesPromises whether the value goes to the cluster, which can take a promise in place of its value */
     Evaluation(Relay relay, boolean passesPromises) {
@@ -67,7 +67,7 @@ final class Evaluation {
     }
 
     /** Those in the whole value, if it goes to the cluster. */
-    Set<Handle> references() {
+    Set<NameHandle> references() {
         return references;
     }
 
@@ -102,7 +102,7 @@ final class Evaluation {
         if (isPassed && References.handleOf(found) != null) {
             return parts(found, depth);
         }
-        Handle handle = References.handleOf(found);
+        NameHandle handle = References.handleOf(found);
         if (handle == null || !Names.isPromise(handle.name())) {
             return parts(open(found), depth);
         }
@@ -141,7 +141,7 @@ final class Evaluation {
             fields.forEach((name, field) -> known.put(name, inner(field, depth)));
             return known;
         }
-        Handle handle = References.handleOf(value);
+        NameHandle handle = References.handleOf(value);
         if (handle != null && passesPromises) {
             references.add(handle);
         }
@@ -172,7 +172,7 @@ final class Evaluation {
         }
         Object value = switch (slot.state) {
             case Slot.Undecided _ -> await(slot::whenDecided);
-            case Slot.Holding(Handle handle) -> reference(handle);
+            case Slot.Holding(NameHandle handle) -> reference(handle);
             case Slot.Copied(Value data) -> Values.decode(data, Scalar.ANY, relay.scope());
             case Slot.Failed(Failure failure) -> throw failure;
             case Slot.Written written -> locate(written.value(), depth + 1);
@@ -185,7 +185,7 @@ final class Evaluation {
 
     /** What a promise resolved to. */
     private @Nullable Object open(@Nullable Object value) {
-        Handle handle = References.handleOf(value);
+        NameHandle handle = References.handleOf(value);
         if (!(value instanceof Promise<?> promise) || (handle != null && !Names.isPromise(handle.name()))) {
             return value;
         }
@@ -209,7 +209,7 @@ final class Evaluation {
         throw Problems.notRun("TypeError", "a value that has no parts has no property " + Values.quote(name));
     }
 
-    private static Object reference(Handle handle) {
+    private static Object reference(NameHandle handle) {
         return Names.kind(handle.name()) == Names.Kind.RESOLVER
                 ? References.resolver(handle)
                 : References.promise(handle, Scalar.ANY);

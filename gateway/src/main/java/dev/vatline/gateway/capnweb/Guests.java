@@ -2,7 +2,7 @@ package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
-import dev.vatline.gateway.session.Budget;
+import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.platform.Loop;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.Scalar;
@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class Guests {
     private final Relay relay;
     private final Loop loop;
-    private final Slots slots;
+    private final ConversationSlots slots;
     private final Dispatcher dispatcher;
     private final Outlet outlet;
-    private final Budget.Share share;
+    private final CallerMemory.Share share;
     private final boolean isTwoWay;
 
     /** What JavaScript has yet to decide: our calls under positive ids, and its promises under negative ones. */
@@ -36,10 +36,10 @@ final class Guests {
     Guests(
             Relay relay,
             Loop loop,
-            Slots slots,
+            ConversationSlots slots,
             Dispatcher dispatcher,
             Outlet outlet,
-            Budget.Share share,
+            CallerMemory.Share share,
             boolean isTwoWay) {
         this.relay = relay;
         this.loop = loop;
@@ -83,7 +83,7 @@ final class Guests {
         } else if (slot == null) {
             throw new Problems.Breach("nothing is waiting for the id " + id);
         }
-        var reading = new Reading(slots, this);
+        var reading = new MessageReader(slots, this);
         try {
             Object value = reading.value(json);
             if (isRejected) {
@@ -103,7 +103,7 @@ final class Guests {
     static Failure thrown(@Nullable Object value) {
         return value instanceof Failure failure
                 ? failure
-                : new Failure(Failure.Certainty.THREW, "Error", Reading.describe(value), "JavaScript");
+                : new Failure(Failure.Certainty.THREW, "Error", MessageReader.describe(value), "JavaScript");
     }
 
     private Slot await(long id) {

@@ -1,7 +1,7 @@
 package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ final class Slot {
     }
 
     /** A result, an object or a resolver in the cluster, of which the slot has one copy. */
-    record Holding(Handle handle) implements State {}
+    record Holding(NameHandle handle) implements State {}
 
     /** A result with no references, which needs no handle any more. */
     record Copied(Value value) implements State {}
@@ -47,7 +47,7 @@ final class Slot {
 
     /** The promise that calls are given in its place, once it has failed. */
     @Nullable
-    Handle broken;
+    NameHandle broken;
 
     /** Its id while it is in the table of results, or zero. */
     long id;

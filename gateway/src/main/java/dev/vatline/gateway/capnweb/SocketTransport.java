@@ -2,7 +2,7 @@ package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
-import dev.vatline.gateway.session.Budget;
+import dev.vatline.gateway.session.CallerMemory;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
@@ -47,7 +47,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     private final Channel socket;
     private final NettyLoop loop;
     private final Supplier<Relay> opener;
-    private final Budget budget;
+    private final CallerMemory budget;
     private final @Nullable Trace trace;
     private final Queue<byte[]> unread = new ArrayDeque<>();
     private @Nullable Relay relay;
@@ -58,7 +58,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     private boolean isLeaving;
     private boolean isOver;
 
-    SocketTransport(Request request, Supplier<Relay> opener, Budget budget) {
+    SocketTransport(Request request, Supplier<Relay> opener, CallerMemory budget) {
         this.socket = request.socket();
         this.loop = request.loop();
         this.opener = opener;

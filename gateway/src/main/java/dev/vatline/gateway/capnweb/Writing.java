@@ -3,6 +3,7 @@ package dev.vatline.gateway.capnweb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.api.Failure;
+import dev.vatline.gateway.call.JsonValues;
 import dev.vatline.values.References;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
@@ -42,12 +43,12 @@ final class Writing {
             "toString",
             "valueOf");
 
-    private final Slots slots;
+    private final ConversationSlots slots;
     private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(64);
     private final JsonGenerator out = JSON.createGenerator(ObjectWriteContext.empty(), bytes);
     private final List<Long> exported = new ArrayList<>(0);
 
-    private Writing(Slots slots, String kind) {
+    private Writing(ConversationSlots slots, String kind) {
         this.slots = slots;
         out.writeStartArray().writeString(kind);
     }
@@ -61,24 +62,24 @@ final class Writing {
         return text.append(']').toString().getBytes(UTF_8);
     }
 
-    static byte[] resolve(Slots slots, long id, @Nullable Object value) {
+    static byte[] resolve(ConversationSlots slots, long id, @Nullable Object value) {
         Writing writing = new Writing(slots, "resolve");
         writing.out.writeNumber(id);
         return writing.finish(() -> writing.value(value, 0));
     }
 
-    static byte[] reject(Slots slots, long id, Failure failure) {
+    static byte[] reject(ConversationSlots slots, long id, Failure failure) {
         Writing writing = new Writing(slots, "reject");
         writing.out.writeNumber(id);
         return writing.finish(() -> writing.error(failure));
     }
 
-    static byte[] abort(Slots slots, Failure failure) {
+    static byte[] abort(ConversationSlots slots, Failure failure) {
         Writing writing = new Writing(slots, "abort");
         return writing.finish(() -> writing.error(failure));
     }
 
-    static byte[] call(Slots slots, long target, String method, List<?> arguments) {
+    static byte[] call(ConversationSlots slots, long target, String method, List<?> arguments) {
         Writing writing = new Writing(slots, "push");
         JsonGenerator out = writing.out;
         out.writeStartArray().writeString("pipeline").writeNumber(target);
@@ -172,9 +173,15 @@ final class Writing {
     }
 
     private void error(Failure failure) {
-        tagged("error").writeString("Error").writeString(failure.message()).writeNull();
-        out.writeStartObject()
-                .writeStringProperty("type", failure.type())
+        ErrorDetails details = ErrorDetails.of(failure);
+        tagged("error")
+                .writeString(details.name())
+                .writeString(failure.message())
+                .writeNull();
+        out.writeStartObject();
+        details.properties()
+                .forEach((name, value) -> out.writeName(name.toString()).writeRawValue(JsonValues.write(value)));
+        out.writeStringProperty("type", failure.type())
                 .writeStringProperty("certainty", failure.certainty().name())
                 .writeStringProperty("origin", failure.origin());
         out.writeEndObject().writeEndArray();

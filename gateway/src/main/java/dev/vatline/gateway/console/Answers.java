@@ -1,7 +1,7 @@
 package dev.vatline.gateway.console;
 
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
-import dev.vatline.gateway.web.Reply;
 import dev.vatline.node.admin.AdminReply;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -11,8 +11,8 @@ final class Answers {
 
     private Answers() {}
 
-    static Reply json(Object value) {
-        return Reply.of(200, Reply.JSON, MAPPER.writeValueAsBytes(value));
+    static HttpReply json(Object value) {
+        return HttpReply.of(200, HttpReply.JSON, MAPPER.writeValueAsBytes(value));
     }
 
     static <T extends AdminReply> T expect(Class<T> type, AdminReply reply) {

@@ -1,10 +1,10 @@
 package dev.vatline.gateway.console;
 
 import dev.vatline.gateway.web.Access;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
-import dev.vatline.gateway.web.Reply;
 import dev.vatline.gateway.web.Request;
-import dev.vatline.gateway.web.Routes;
+import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.node.Node;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
@@ -33,7 +33,7 @@ public final class Console {
         status = new Shared<>(FRESHNESS, reply -> node.administer(new AdminRequest.Status(), reply));
     }
 
-    public static void addRoutes(Routes routes, Node node) {
+    public static void addRoutes(WebRoutes routes, Node node) {
         var console = new Console(node);
         var traces = new Traces(node, console.status, FRESHNESS);
         var waiting = new WaitingWork(node);
@@ -41,7 +41,7 @@ public final class Console {
             routes.get(
                     path,
                     Access.ANYONE,
-                    _ -> Reply.text(302, "See /console/\n")
+                    _ -> HttpReply.text(302, "See /console/\n")
                             .with("Location", "console/")
                             .now());
         }
@@ -54,20 +54,20 @@ public final class Console {
         routes.get("/console/api/why", Access.ADMINISTRATOR, waiting::why);
     }
 
-    private static Reply file(String path) {
+    private static HttpReply file(String path) {
         Matcher name = FILE.matcher(path.equals("/console/") ? "/console/index.html" : path);
         try (InputStream in = name.matches() ? Console.class.getResourceAsStream(name.group(1)) : null) {
             if (in == null) {
                 throw new Rejection(404, "NotFound", "the console has no such file");
             }
-            return Reply.of(200, TYPES.get(name.group(2)) + "; charset=utf-8", in.readAllBytes())
+            return HttpReply.of(200, TYPES.get(name.group(2)) + "; charset=utf-8", in.readAllBytes())
                     .with("Content-Security-Policy", POLICY);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private CompletionStage<Reply> overview(Request request) {
+    private CompletionStage<HttpReply> overview(Request request) {
         return status.get(request.loop())
                 .thenApply(reply -> Answers.json(Overview.of(Answers.expect(AdminReply.Reports.class, reply))));
     }

@@ -3,9 +3,9 @@ package dev.vatline.gateway.console;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.gateway.web.Access;
-import dev.vatline.gateway.web.Reply;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Request;
-import dev.vatline.gateway.web.Routes;
+import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.node.WebPort;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.admin.ReplicaReport;
@@ -33,9 +33,9 @@ public final class Monitoring {
         report = new Shared<>(FRESHNESS, site.node()::report);
     }
 
-    public static void addRoutes(Routes routes, WebPort.Site site) {
+    public static void addRoutes(WebRoutes routes, WebPort.Site site) {
         var monitoring = new Monitoring(site);
-        routes.get("/healthz", Access.ANYONE, request -> monitoring.answer(request, _ -> Reply.text(200, "ok\n")));
+        routes.get("/healthz", Access.ANYONE, request -> monitoring.answer(request, _ -> HttpReply.text(200, "ok\n")));
         routes.get("/readyz", Access.ANYONE, request -> monitoring.answer(request, monitoring::readiness));
         routes.get(
                 "/metrics",
@@ -56,21 +56,21 @@ public final class Monitoring {
                         .allMatch(seat -> working.contains(seat.kernel()));
     }
 
-    private CompletionStage<Reply> answer(Request request, Function<NodeReport, Reply> reply) {
+    private CompletionStage<HttpReply> answer(Request request, Function<NodeReport, HttpReply> reply) {
         return report.get(request.loop())
                 .thenApply(reply)
                 .completeOnTimeout(
-                        Reply.text(503, "a loop of this node is stuck\n"), PATIENCE_SECONDS, TimeUnit.SECONDS);
+                        HttpReply.text(503, "a loop of this node is stuck\n"), PATIENCE_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Anyone may ask, so it gives no details. */
-    private Reply readiness(NodeReport now) {
+    private HttpReply readiness(NodeReport now) {
         return isReady(site.node().charter(), now)
-                ? Reply.text(200, "ready\n")
-                : Reply.text(503, "not ready: `vatline status` says why\n");
+                ? HttpReply.text(200, "ready\n")
+                : HttpReply.text(503, "not ready: `vatline status` says why\n");
     }
 
-    private Reply metrics(Request request, NodeReport now) {
+    private HttpReply metrics(Request request, NodeReport now) {
         Grant grant = request.caller().token().grant();
         Exposition out = new Exposition();
         out.gauge("vatline_node_info", "Which node this is.")
@@ -99,6 +99,6 @@ public final class Monitoring {
                     .add(exporter.dropped());
         }
         JvmMetrics.write(out);
-        return Reply.of(200, Exposition.TYPE, out.toString().getBytes(UTF_8));
+        return HttpReply.of(200, Exposition.TYPE, out.toString().getBytes(UTF_8));
     }
 }

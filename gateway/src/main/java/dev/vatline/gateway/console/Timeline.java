@@ -1,7 +1,7 @@
 package dev.vatline.gateway.console;
 
 import dev.vatline.node.admin.AdminReply;
-import dev.vatline.node.telemetry.Span;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ record Timeline(
     record Leg(int from, int to) {}
 
     /** It takes one or more spans, in the order of their starts. */
-    static Timeline of(List<Span> spans, ClusterMap map, List<String> unheard) {
+    static Timeline of(List<TraceSpan> spans, ClusterMap map, List<String> unheard) {
         Map<Long, Integer> indexes = new HashMap<>();
         IntStream.range(0, spans.size())
                 .forEach(index -> indexes.put(spans.get(index).id(), index));
@@ -54,7 +54,7 @@ record Timeline(
                 .mapToInt(span -> indexes.getOrDefault(span.parent(), NO_CAUSE))
                 .toArray();
         List<Step> steps = new ArrayList<>();
-        for (Span span : spans) {
+        for (TraceSpan span : spans) {
             Member node = map.node(span.node());
             long startMicros = span.startMicros() - spans.getFirst().startMicros();
             steps.add(new Step(
@@ -71,7 +71,7 @@ record Timeline(
         }
         boolean hasOrphan = IntStream.range(0, spans.size())
                 .anyMatch(
-                        index -> parents[index] == NO_CAUSE && spans.get(index).kind() != Span.Kind.REQUEST);
+                        index -> parents[index] == NO_CAUSE && spans.get(index).kind() != TraceSpan.Kind.REQUEST);
         return new Timeline(
                 spans.getFirst().trace().toString(),
                 steps,
@@ -109,7 +109,7 @@ record Timeline(
     }
 
     /** A turn follows its parent, unless it waited on a promise that a later turn decided. */
-    private static int cause(List<Span> spans, int parent, int index) {
+    private static int cause(List<TraceSpan> spans, int parent, int index) {
         for (int other = index - 1; other > parent; other--) {
             if (spans.get(index).via().contains(spans.get(other).result())) {
                 return other;

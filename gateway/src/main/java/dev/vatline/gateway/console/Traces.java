@@ -1,15 +1,15 @@
 package dev.vatline.gateway.console;
 
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
-import dev.vatline.gateway.web.Reply;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.node.Node;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.admin.NodeReport;
-import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.wire.ClusterMap;
 import java.time.Duration;
 import java.util.HashMap;
@@ -39,10 +39,10 @@ final class Traces {
         outlines = new Shared<>(freshness, this::readOutlines);
     }
 
-    CompletionStage<Reply> list(Request request) {
+    CompletionStage<HttpReply> list(Request request) {
         return outlines.get(request.loop())
                 .thenApply(reply -> Answers.json(Answers.expect(AdminReply.Spans.class, reply).spans().stream()
-                        .collect(Collectors.groupingBy(Span::trace, LinkedHashMap::new, Collectors.toList()))
+                        .collect(Collectors.groupingBy(TraceSpan::trace, LinkedHashMap::new, Collectors.toList()))
                         .values()
                         .stream()
                         .map(Traces::listed)
@@ -50,7 +50,7 @@ final class Traces {
                         .reversed()));
     }
 
-    CompletionStage<Reply> draw(Request request) {
+    CompletionStage<HttpReply> draw(Request request) {
         TraceId id = TraceId.parse(String.valueOf(request.parameter("id")));
         if (id == null) {
             throw new Rejection(400, "BadTraceId", "A trace's id is 32 hex digits.");
@@ -66,7 +66,7 @@ final class Traces {
                 .thenApply(Answers::json);
     }
 
-    CompletionStage<Reply> sample(Request request) {
+    CompletionStage<HttpReply> sample(Request request) {
         return ask(request, new AdminRequest.Sample())
                 .thenApply(reply -> Answers.json(Answers.expect(AdminReply.Done.class, reply)));
     }
@@ -74,28 +74,28 @@ final class Traces {
     /** Gives the latest requests' spans, and then their traces' outlines. */
     private void readOutlines(Consumer<AdminReply> then) {
         node.administer(new AdminRequest.ListTraces(), reply -> {
-            if (!(reply instanceof AdminReply.Spans(List<Span> requests)) || requests.isEmpty()) {
+            if (!(reply instanceof AdminReply.Spans(List<TraceSpan> requests)) || requests.isEmpty()) {
                 then.accept(reply);
                 return;
             }
             node.administer(
                     new AdminRequest.OutlineTraces(
-                            requests.stream().map(Span::trace).toList()),
+                            requests.stream().map(TraceSpan::trace).toList()),
                     more -> then.accept(
-                            more instanceof AdminReply.Spans(List<Span> outlined)
+                            more instanceof AdminReply.Spans(List<TraceSpan> outlined)
                                     ? new AdminReply.Spans(Stream.concat(requests.stream(), outlined.stream())
                                             .toList())
                                     : more));
         });
     }
 
-    private static Listed listed(List<Span> spans) {
-        Span request = spans.getFirst();
-        Span call = spans.stream()
-                .filter(span -> span.kind() != Span.Kind.REQUEST)
+    private static Listed listed(List<TraceSpan> spans) {
+        TraceSpan request = spans.getFirst();
+        TraceSpan call = spans.stream()
+                .filter(span -> span.kind() != TraceSpan.Kind.REQUEST)
                 .findFirst()
                 .orElse(request);
-        long endMicros = spans.stream().mapToLong(Span::endMicros).max().orElseThrow();
+        long endMicros = spans.stream().mapToLong(TraceSpan::endMicros).max().orElseThrow();
         return new Listed(
                 request.trace().toString(),
                 call.vat(),
@@ -104,7 +104,7 @@ final class Traces {
                 endMicros - request.startMicros());
     }
 
-    private static Timeline timeline(List<Span> spans, AdminReply.Reports reports, long nowMillis) {
+    private static Timeline timeline(List<TraceSpan> spans, AdminReply.Reports reports, long nowMillis) {
         if (spans.isEmpty()) {
             throw new Rejection(
                     404,

@@ -1,13 +1,12 @@
 package dev.vatline.gateway.console;
 
 import dev.vatline.base.Names;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
-import dev.vatline.gateway.web.Reply;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.Node;
-import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.Administration;
 import dev.vatline.node.diagnosis.Incidents;
 import dev.vatline.node.diagnosis.Probe;
@@ -31,21 +30,17 @@ final class WaitingWork {
     private final Semaphore running = new Semaphore(AT_ONCE);
 
     WaitingWork(Node node) {
-        cluster = (request, _) -> {
-            var reply = new CompletableFuture<AdminReply>();
-            node.administer(request, reply::complete);
-            return reply;
-        };
+        cluster = node.administration();
     }
 
-    CompletionStage<Reply> list(Request request) {
+    CompletionStage<HttpReply> list(Request request) {
         return diagnose(probe -> new Found(
                 Promises.list(probe, Query.Sieve.OLDEST, LISTED).promises(),
                 new Incidents(probe, Space.PARKED_TURNS, null, null).list(LISTED),
                 probe.silentKernels()));
     }
 
-    CompletionStage<Reply> why(Request request) {
+    CompletionStage<HttpReply> why(Request request) {
         long promise;
         try {
             promise = Words.name(String.valueOf(request.parameter("promise")), Names.Kind.PROMISE);
@@ -56,7 +51,7 @@ final class WaitingWork {
     }
 
     /** A probe waits for its answers, so it gets a thread of its own. */
-    private CompletionStage<Reply> diagnose(Function<Probe, Object> diagnosis) {
+    private CompletionStage<HttpReply> diagnose(Function<Probe, Object> diagnosis) {
         if (!running.tryAcquire()) {
             throw new Rejection(
                     429,

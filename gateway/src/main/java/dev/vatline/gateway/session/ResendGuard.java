@@ -2,10 +2,10 @@ package dev.vatline.gateway.session;
 
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
-import dev.vatline.gateway.web.Reply;
 import dev.vatline.gateway.web.Request;
-import dev.vatline.gateway.web.Routes;
+import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.values.directory.FrontDesk.Ticket;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
@@ -20,13 +20,15 @@ import java.util.regex.Pattern;
  * @param refusal the answer to a request that is not run
  */
 public record ResendGuard(
-        Sessions sessions, Routes.Handler handler, BiFunction<Request, Failure, CompletionStage<Reply>> refusal)
-        implements Routes.Handler {
+        WebSessions sessions,
+        WebRoutes.Handler handler,
+        BiFunction<Request, Failure, CompletionStage<HttpReply>> refusal)
+        implements WebRoutes.Handler {
     private static final String PARAMETER = "ticket";
     private static final Pattern TICKET = Pattern.compile("(\\d{1,5})\\.(\\d{1,19})");
 
     @Override
-    public CompletionStage<Reply> handle(Request request) {
+    public CompletionStage<HttpReply> handle(Request request) {
         String ticket = request.parameter(PARAMETER);
         if (ticket != null) {
             return use(request, parse(ticket));
@@ -35,7 +37,7 @@ public record ResendGuard(
         return request.header("origin") == null ? handler.handle(request) : redirect(request);
     }
 
-    private CompletionStage<Reply> redirect(Request request) {
+    private CompletionStage<HttpReply> redirect(Request request) {
         var call = new SharedCall(request, sessions);
         call.whenThereIsRoom(() -> {
             Promise<Ticket> ticket = call.hold(call.relay().frontDesk().newTicket());
@@ -51,14 +53,14 @@ public record ResendGuard(
                                                     "Unavailable",
                                                     failure.message(),
                                                     "gateway")))
-                                    .orElseGet(() -> Reply.text(307, "")
+                                    .orElseGet(() -> HttpReply.text(307, "")
                                             .with("Location", location(ticket.get()))
                                             .now())));
         });
         return call.reply();
     }
 
-    private CompletionStage<Reply> use(Request request, Ticket ticket) {
+    private CompletionStage<HttpReply> use(Request request, Ticket ticket) {
         var call = new SharedCall(request, sessions);
         call.whenThereIsRoom(() -> {
             Promise<Boolean> isFirst = call.hold(call.relay().frontDesk().useTicket(ticket));
@@ -83,7 +85,7 @@ public record ResendGuard(
                         "gateway"));
     }
 
-    private static void answer(SharedCall call, CompletionStage<Reply> reply) {
+    private static void answer(SharedCall call, CompletionStage<HttpReply> reply) {
         var _ = reply.handle((value, failure) ->
                 failure == null ? call.reply().complete(value) : call.reply().completeExceptionally(failure));
     }

@@ -2,9 +2,9 @@ package dev.vatline.gateway.session;
 
 import dev.vatline.api.Promise;
 import dev.vatline.client.Relay;
-import dev.vatline.gateway.web.Reply;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Request;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import io.netty.channel.ChannelFutureListener;
 import java.util.Objects;
@@ -13,13 +13,13 @@ import java.util.concurrent.CompletableFuture;
 /** One HTTP request's use of its token's shared session. All that it holds is let go once it has its reply. */
 public final class SharedCall {
     private final Relay relay;
-    private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+    private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
 
-    public SharedCall(Request request, Sessions sessions) {
-        Sessions.Shared session = sessions.join(request);
+    public SharedCall(Request request, WebSessions sessions) {
+        WebSessions.Shared session = sessions.join(request);
         relay = session.relay();
         // A call that has been sent still runs if the caller goes away.
-        ChannelFutureListener gone = _ -> reply.complete(Reply.text(499, "the caller has gone"));
+        ChannelFutureListener gone = _ -> reply.complete(HttpReply.text(499, "the caller has gone"));
         var _ = request.socket().closeFuture().addListener(gone);
         var _ = reply.whenComplete((_, _) -> {
             request.socket().closeFuture().removeListener(gone);
@@ -31,7 +31,7 @@ public final class SharedCall {
         return relay;
     }
 
-    public CompletableFuture<Reply> reply() {
+    public CompletableFuture<HttpReply> reply() {
         return reply;
     }
 
@@ -63,7 +63,7 @@ public final class SharedCall {
         }
     }
 
-    private static Handle handle(Promise<?> promise) {
+    private static NameHandle handle(Promise<?> promise) {
         return Objects.requireNonNull(References.handleOf(promise));
     }
 }

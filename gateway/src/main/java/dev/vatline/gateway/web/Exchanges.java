@@ -49,7 +49,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     }
 
     private record Reading(
-            Routes.Route route,
+            WebRoutes.Route route,
             HttpRequest head,
             QueryStringDecoder target,
             Request.@Nullable Bearer bearer,
@@ -136,9 +136,9 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
                     : new Rejection(400, "BadRequest", "this is not an HTTP/1.1 request");
         }
         QueryStringDecoder target = target(head);
-        List<Routes.Route> routes = lobby.routes.at(target.path());
-        isShared = routes.stream().anyMatch(Routes.Route::isShared);
-        Routes.Route route = Replies.choose(routes, head.method());
+        List<WebRoutes.Route> routes = lobby.routes.at(target.path());
+        isShared = routes.stream().anyMatch(WebRoutes.Route::isShared);
+        WebRoutes.Route route = HttpReplies.choose(routes, head.method());
         if (route.access() == Access.ANYONE) {
             read(route, head, target, null);
             return;
@@ -169,7 +169,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     }
 
     private void read(
-            Routes.Route route, HttpRequest head, QueryStringDecoder target, Request.@Nullable Bearer bearer) {
+            WebRoutes.Route route, HttpRequest head, QueryStringDecoder target, Request.@Nullable Bearer bearer) {
         checkLength(route, HttpUtil.getContentLength(head, 0L));
         if (HttpUtil.is100ContinueExpected(head)) {
             socket.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -192,24 +192,24 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
             deadline.cancel();
             var request = new Request(
                     reading.head, reading.target, reading.body.toByteArray(), reading.bearer, lobby.loop, socket);
-            onLoop(Replies.ask(reading.route, request), reply -> answer(reading.head, reply));
+            onLoop(HttpReplies.ask(reading.route, request), reply -> answer(reading.head, reply));
         }
     }
 
-    private static void checkLength(Routes.Route route, long bytes) {
+    private static void checkLength(WebRoutes.Route route, long bytes) {
         if (bytes > route.bodyBytes()) {
             throw new Rejection(413, "BodyTooLarge", "a body here may have up to " + route.bodyBytes() + " bytes");
         }
     }
 
-    private void answer(HttpRequest head, Reply reply) {
+    private void answer(HttpRequest head, HttpReply reply) {
         meter.finishMessage();
         switch (reply) {
-            case Reply.Upgrade upgrade -> Replies.upgrade(socket, head, upgrade, this, meter);
-            case Reply.Content content -> {
+            case HttpReply.Upgrade upgrade -> HttpReplies.upgrade(socket, head, upgrade, this, meter);
+            case HttpReply.Content content -> {
                 boolean keepsAlive = HttpUtil.isKeepAlive(head);
                 awaitPeer();
-                socket.writeAndFlush(Replies.response(content, isShared, keepsAlive))
+                socket.writeAndFlush(HttpReplies.response(content, isShared, keepsAlive))
                         .addListener(written -> {
                             if (written.isSuccess() && keepsAlive) {
                                 stage = Simple.IDLE;
@@ -225,7 +225,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     private void refuse(Throwable failure) {
         stage = Simple.ENDING;
         socket.pipeline().remove(meter);
-        socket.writeAndFlush(Replies.response(Replies.of(failure), isShared, false));
+        socket.writeAndFlush(HttpReplies.response(HttpReplies.of(failure), isShared, false));
         closeAfter(LINGER_NANOS);
     }
 

@@ -22,7 +22,7 @@ final class Lobby {
     private static final int HEADER_BYTES = 16 << 10;
 
     final Node node;
-    final Routes routes;
+    final WebRoutes routes;
     final NettyLoop loop;
 
     private final @Nullable SslContext tls;
@@ -32,7 +32,7 @@ final class Lobby {
     private final Inflow inflow;
     private int admitted;
 
-    Lobby(WebPort.Site site, Routes routes, @Nullable SslContext tls, NettyLoop loop) {
+    Lobby(WebPort.Site site, WebRoutes routes, @Nullable SslContext tls, NettyLoop loop) {
         this.node = site.node();
         this.routes = routes;
         this.tls = tls;

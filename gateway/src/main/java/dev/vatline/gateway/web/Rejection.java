@@ -16,14 +16,14 @@ public final class Rejection extends RuntimeException {
         this.type = type;
     }
 
-    Reply.Content reply() {
+    HttpReply.Content reply() {
         var body = new ByteArrayOutputStream();
         try (JsonGenerator out = new JsonFactory().createGenerator(ObjectWriteContext.empty(), body)) {
             out.writeStartObject().writeObjectPropertyStart("error");
             out.writeStringProperty("type", type).writeStringProperty("message", getMessage());
             out.writeEndObject().writeEndObject().writeRaw('\n');
         }
-        Reply.Content reply = Reply.of(status, Reply.JSON, body.toByteArray());
+        HttpReply.Content reply = HttpReply.of(status, HttpReply.JSON, body.toByteArray());
         return status == 401 ? reply.with("WWW-Authenticate", "Bearer") : reply;
     }
 }

@@ -19,7 +19,7 @@ public abstract class WebServer implements WebPort.Server {
     private int next;
 
     /** Called once, when the first connection comes. */
-    protected abstract void addRoutes(Routes routes, WebPort.Site site);
+    protected abstract void addRoutes(WebRoutes routes, WebPort.Site site);
 
     @Override
     public final void start(WebPort.Site site) {
@@ -32,7 +32,7 @@ public abstract class WebServer implements WebPort.Server {
         }
         loops.getFirst().execute(() -> {
             try {
-                Routes routes = new Routes();
+                WebRoutes routes = new WebRoutes();
                 addRoutes(routes, site);
                 SslContext tls = site.tls().get();
                 lobbies.complete(loops.stream()

@@ -2,8 +2,8 @@ package dev.vatline.gateway.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
@@ -27,11 +27,11 @@ class TimelineTest {
     void thePathOfAContinuationGoesThroughTheCallThatItWaitedFor() {
         Timeline timeline = Timeline.of(
                 List.of(
-                        span(1, 0, Span.Kind.REQUEST, 0, 0),
-                        span(2, 1, Span.Kind.CALL, 1, 10),
-                        span(3, 2, Span.Kind.CALL, 3, 15),
-                        span(4, 2, Span.Kind.CALL, 2, 50),
-                        span(5, 2, Span.Kind.CONTINUATION, 1, 90, 104L)),
+                        span(1, 0, TraceSpan.Kind.REQUEST, 0, 0),
+                        span(2, 1, TraceSpan.Kind.CALL, 1, 10),
+                        span(3, 2, TraceSpan.Kind.CALL, 3, 15),
+                        span(4, 2, TraceSpan.Kind.CALL, 2, 50),
+                        span(5, 2, TraceSpan.Kind.CONTINUATION, 1, 90, 104L)),
                 MAP,
                 List.of());
 
@@ -47,7 +47,7 @@ class TimelineTest {
     @Test
     void aTraceWhoseStartIsGoneSaysSo() {
         Timeline timeline = Timeline.of(
-                List.of(span(7, 6, Span.Kind.CALL, 1, 0), span(8, 7, Span.Kind.CALL, 1, 2)), MAP, List.of());
+                List.of(span(7, 6, TraceSpan.Kind.CALL, 1, 0), span(8, 7, TraceSpan.Kind.CALL, 1, 2)), MAP, List.of());
 
         assertThat(timeline.partial()).isTrue();
         assertThat(timeline.withFloor(Map.of()).floorMicros()).containsExactly(0L, 0L);
@@ -55,18 +55,18 @@ class TimelineTest {
 
     @Test
     void aPipelinedCallFollowsTheTurnThatDecidedItsTarget() {
-        List<Span> spans = List.of(
-                span(1, 0, Span.Kind.REQUEST, 0, 0),
-                span(2, 1, Span.Kind.CALL, 1, 10),
-                span(3, 1, Span.Kind.CALL, 2, 20),
-                span(4, 1, Span.Kind.CALL, 3, 30, 102L));
+        List<TraceSpan> spans = List.of(
+                span(1, 0, TraceSpan.Kind.REQUEST, 0, 0),
+                span(2, 1, TraceSpan.Kind.CALL, 1, 10),
+                span(3, 1, TraceSpan.Kind.CALL, 2, 20),
+                span(4, 1, TraceSpan.Kind.CALL, 3, 30, 102L));
 
         assertThat(Timeline.of(spans, MAP, List.of()).path()).containsExactly(0, 1, 3);
     }
 
     /** Its result is the promise {@code 100 + id}. */
-    private static Span span(long id, long parent, Span.Kind kind, int node, long startMillis, Long... via) {
-        return new Span(
+    private static TraceSpan span(long id, long parent, TraceSpan.Kind kind, int node, long startMillis, Long... via) {
+        return new TraceSpan(
                 new TraceId(1, 1),
                 id,
                 parent,

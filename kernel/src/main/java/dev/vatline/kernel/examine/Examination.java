@@ -114,26 +114,14 @@ public final class Examination {
         }
         long bytesBefore = readBytes;
         readBytes += row.length;
-        Decoder in = new Decoder(row).fetching(this::blob);
+        Decoder in = Store.open(store.rows(), row, blobBytes -> readBytes += blobBytes);
         List<? extends Fact> found = reader.read(range.space(), key, in, query.valueBytes());
         if (query.sieve() == Query.Sieve.TOTALS) {
             count(range.space(), major(key), readBytes - bytesBefore);
             return;
         }
         steps += Math.max(0, found.size() - 1);
-        for (Fact fact : found) {
-            if (query.sieve() == Query.Sieve.EDGES) {
-                Edges.of(fact).forEach(facts::add);
-            } else if (isWanted(fact)) {
-                facts.add(fact);
-            }
-        }
-    }
-
-    private byte[] blob(long number) {
-        byte[] blob = store.blob(number);
-        readBytes += blob.length;
-        return blob;
+        found.stream().filter(this::isWanted).forEach(facts::add);
     }
 
     private boolean isWanted(Fact fact) {

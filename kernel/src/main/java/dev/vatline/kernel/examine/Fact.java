@@ -4,6 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.VatLoad;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.turn.ParkedTurn;
 import dev.vatline.kernel.turn.Unobserved;
@@ -148,10 +149,8 @@ public sealed interface Fact {
             VatLoad load)
             implements Fact {}
 
-    /** What a vat has saved, by its counters. If they are an estimate, that is of its tables' rows and their bytes. */
-    record Sizes(
-            long vat, long objects, long tableRows, long references, long continuations, long bytes, boolean isEstimate)
-            implements Fact {}
+    /** What a vat has saved, by its counters. */
+    record Sizes(long vat, SavedSizes.Totals totals) implements Fact {}
 
     /** A session's client. The times mean something only while it is not connected. */
     record Attendance(
@@ -233,7 +232,4 @@ public sealed interface Fact {
 
     /** Some of a vat's rows in one space. */
     record Total(long vat, Space space, long rows, long bytes) implements Fact {}
-
-    /** What a name keeps alive. From {@link Names#NONE}, they are alive whatever holds them. */
-    record Edge(long from, long[] to) implements Fact {}
 }

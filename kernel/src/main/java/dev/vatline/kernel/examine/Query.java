@@ -27,9 +27,7 @@ public record Query(List<Range> ranges, Sieve sieve, long subject, String prefix
         /** The promises that have the most queued. */
         LARGEST,
         /** Only {@link Fact.Total}s. */
-        TOTALS,
-        /** Only {@link Fact.Edge}s. */
-        EDGES;
+        TOTALS;
 
         public boolean isRanking() {
             return this == OLDEST || this == LARGEST;

@@ -15,6 +15,9 @@ import java.util.function.LongSupplier;
  * <p>Each link has a standing allowance, so a quiet one never waits for a grant. Larger grants, and the work that is
  * waiting here, share one budget. When that is spent, links are topped up in turn as work is done, or at a least rate
  * that depends on no program.
+ *
+ * <p>Frames often follow those of another link. A link that runs ahead of the others only moves its backlog to the gate,
+ * where it costs far more, so it misses some of its turns.
  */
 public final class Grants {
     /** 6 MiB, which is enough for 70 MiB a second between regions. More would wait in a socket, ahead of other flows. */
@@ -23,11 +26,33 @@ public final class Grants {
     /** Both ends forget a grant that has not been used for this long. */
     public static final long LAPSE_MILLIS = 1_000;
 
+    /** An estimate of how many parked frames can follow each one that is ready to leave the gate. */
+    public static final int FRAMES_PER_RELEASE = 512;
+
     private static final int MOST_BUDGET_CHUNKS = 128;
     private static final int MOST_ALLOWANCE_CHUNKS = 8;
 
-    /** What each piece of waiting work takes from the budget. */
-    private static final long WORK_BYTES = 1 << 10;
+    /** What each piece of work takes from the budget, whether it waits here or is a frame on its way. */
+    private static final long WORK_BYTES = 3 << 10;
+
+    /**
+     * A long queue makes each piece of work cost more, so the budget is small. If a kernel runs short of work while links
+     * wait for grants, its round trips are long. It then stretches the budget by this factor at each review, up to a limit.
+     */
+    private static final double STRETCH_STEP = 1.1;
+
+    private static final double MOST_STRETCH = 10;
+    private static final long REVIEW_MILLIS = 100;
+
+    /** Past this much, a vat's mail counts for less, so that one slow vat does not quickly use up the grants for all the others. */
+    private static final long FULLY_COUNTED_MAIL = 256;
+
+    private static final long FURTHER_MAIL_PER_WORK = 3;
+
+    /** A link misses a turn for every so many frames by which its queue at the gate exceeds the shortest, up to a limit. */
+    private static final int PARKED_PER_MISSED_TURN = 128;
+
+    private static final int MOST_MISSED_TURNS = 15;
 
     /** However far behind this kernel is, it makes one least grant this often. */
     private static final long LEAST_GRANT_MILLIS = 16;
@@ -35,14 +60,21 @@ public final class Grants {
     /** One link's part. */
     public static final class Share {
         private final int peer;
+        private final LongSupplier parkedFrames;
         private long windowBytes;
         private long wantedBytes;
         private long countedBytes;
+        private long countedWork;
         private long usedMillis;
+        private int missedTurns;
         private boolean isInLine;
 
-        private Share(int peer, long windowBytes) {
+        /** What each byte of its window takes from the budget, going by its last frames. */
+        private long weight = 1;
+
+        private Share(int peer, LongSupplier parkedFrames, long windowBytes) {
             this.peer = peer;
+            this.parkedFrames = parkedFrames;
             this.windowBytes = windowBytes;
         }
     }
@@ -58,7 +90,10 @@ public final class Grants {
     private final Set<Share> counted = new LinkedHashSet<>();
 
     private long countedBytes;
+    private long countedWork;
     private long grantedMillis;
+    private long reviewedMillis;
+    private double stretch = 1;
     private int links;
 
     /**
@@ -73,7 +108,12 @@ public final class Grants {
         this.waitingWork = waitingWork;
     }
 
-    /** What a link may have on its way with no grant. A sender that has not heard takes its peer's to be like its own. */
+    /** How much waiting work one vat's mail counts as. */
+    public static long workOf(long mail) {
+        return Math.min(mail, FULLY_COUNTED_MAIL + (mail - FULLY_COUNTED_MAIL) / FURTHER_MAIL_PER_WORK);
+    }
+
+    /** What a link may have on its way with no grant. Until its peer says, a sender assumes that the peer's allowance equals its own. */
     public long allowanceBytes() {
         return Math.clamp(
                 budgetBytes / 2 / Math.max(1, links), 2 * leastGrantBytes, MOST_ALLOWANCE_CHUNKS * chunkBytes);
@@ -84,13 +124,14 @@ public final class Grants {
         return allowanceBytes() + (isBesideHeavyFlows ? mostGrantBytes : 0);
     }
 
-    public Share open(int peer) {
+    public Share open(int peer, LongSupplier parkedFrames) {
         links++;
-        return new Share(peer, allowanceBytes());
+        return new Share(peer, parkedFrames, allowanceBytes());
     }
 
-    /** Notes a packet that used {@code bytes}, from a sender that has {@code wantedBytes} on its way or waiting. */
-    public void used(Share share, long bytes, long wantedBytes, long nowMillis) {
+    /** Notes a packet that used {@code bytes} for {@code frames}, from a sender that has {@code wantedBytes} on its way or waiting. */
+    public void used(Share share, long bytes, long frames, long wantedBytes, long nowMillis) {
+        share.weight = bytes == 0 ? share.weight : Math.max(1, frames * WORK_BYTES / bytes);
         share.wantedBytes = wantedBytes;
         long targetBytes = targetBytes(share);
         long mostOwedBytes = overdraftBytes(true) + mostGrantBytes;
@@ -104,7 +145,7 @@ public final class Grants {
     /** What to tell a peer that it may send, in a packet that is leaving anyway. */
     public long offer(Share share, long nowMillis) {
         if (line.isEmpty()) {
-            topUp(share, freeBytes(), nowMillis);
+            topUp(share, freeBytes() / share.weight, nowMillis);
         }
         return share.windowBytes;
     }
@@ -119,13 +160,16 @@ public final class Grants {
     /** Tops up the links that are running low, in turn, and names each peer that should hear of it. */
     public void grant(long nowMillis, IntConsumer announce) {
         lapse(nowMillis);
+        reviewStretch(nowMillis);
         long freeBytes = line.isEmpty() ? 0 : freeBytes();
         if (nowMillis - grantedMillis >= LEAST_GRANT_MILLIS || nowMillis < grantedMillis) {
             freeBytes = Math.max(freeBytes, leastGrantBytes);
         }
+        long fewestParked = freeBytes < leastGrantBytes ? 0 : fewestParked();
         while (!line.isEmpty() && freeBytes >= leastGrantBytes) {
-            Share share = line.remove();
-            freeBytes -= topUp(share, Math.min(freeBytes, mostGrantBytes), nowMillis);
+            Share share = nextInLine(fewestParked);
+            long bytes = Math.clamp(freeBytes / share.weight, leastGrantBytes, mostGrantBytes);
+            freeBytes -= share.weight * topUp(share, bytes, nowMillis);
             grantedMillis = nowMillis;
             share.isInLine = share.windowBytes < targetBytes(share);
             if (share.isInLine) {
@@ -137,13 +181,51 @@ public final class Grants {
         }
     }
 
+    private long fewestParked() {
+        return line.stream()
+                .mapToLong(share -> share.parkedFrames.getAsLong())
+                .min()
+                .orElse(0);
+    }
+
+    private Share nextInLine(long fewestParked) {
+        while (true) {
+            Share share = line.remove();
+            long aheadFrames = share.parkedFrames.getAsLong() - fewestParked;
+            if (share.missedTurns >= Math.min(aheadFrames / PARKED_PER_MISSED_TURN, MOST_MISSED_TURNS)) {
+                share.missedTurns = 0;
+                return share;
+            }
+            share.missedTurns++;
+            line.add(share);
+        }
+    }
+
     /** Twice what is under way, so that a stream which is growing asks before it has to wait. */
     private long targetBytes(Share share) {
         return Math.max(allowanceBytes(), 2 * Math.min(share.wantedBytes, MOST_LINK_CHUNKS * chunkBytes / 2));
     }
 
     private long freeBytes() {
-        return budgetBytes - countedBytes - waitingWork.getAsLong() * WORK_BYTES;
+        long freeWork = (long) (stretch * (double) budgetBytes) - waitingBytes() - countedWork;
+        return Math.min(freeWork, budgetBytes - countedBytes);
+    }
+
+    private long waitingBytes() {
+        return waitingWork.getAsLong() * WORK_BYTES;
+    }
+
+    private void reviewStretch(long nowMillis) {
+        long reviews = Math.abs(nowMillis - reviewedMillis) / REVIEW_MILLIS;
+        if (reviews == 0) {
+            return;
+        }
+        reviewedMillis = nowMillis;
+        if (line.isEmpty() || waitingBytes() > budgetBytes) {
+            stretch = Math.max(1, stretch / StrictMath.pow(STRETCH_STEP, (double) reviews));
+        } else if (waitingBytes() < budgetBytes / 8) {
+            stretch = Math.min(stretch * STRETCH_STEP, MOST_STRETCH);
+        }
     }
 
     private long topUp(Share share, long mostBytes, long nowMillis) {
@@ -159,13 +241,18 @@ public final class Grants {
         share.usedMillis = nowMillis;
         if (share.countedBytes > 0) {
             counted.remove(share);
-            countedBytes -= share.countedBytes;
         }
-        share.countedBytes = targetBytes(share) > allowanceBytes() ? Math.max(0, windowBytes) : 0;
+        count(share, targetBytes(share) > allowanceBytes() ? Math.max(0, windowBytes) : 0);
         if (share.countedBytes > 0) {
             counted.add(share);
-            countedBytes += share.countedBytes;
         }
+    }
+
+    private void count(Share share, long bytes) {
+        countedBytes += bytes - share.countedBytes;
+        countedWork += share.weight * bytes - share.countedWork;
+        share.countedBytes = bytes;
+        share.countedWork = share.weight * bytes;
     }
 
     private void lapse(long nowMillis) {
@@ -175,8 +262,7 @@ public final class Grants {
                 return;
             }
             shares.remove();
-            countedBytes -= share.countedBytes;
-            share.countedBytes = 0;
+            count(share, 0);
             share.wantedBytes = 0;
             share.windowBytes = Math.min(share.windowBytes, allowanceBytes());
         }

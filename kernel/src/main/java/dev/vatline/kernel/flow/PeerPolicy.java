@@ -30,6 +30,9 @@ public final class PeerPolicy {
     /** A silent connection is replaced after this if TCP has no answer either. */
     public static final long UNREACHABLE_MILLIS = 5_000;
 
+    /** TCP gets this long to resume a region's connections after a cut. It tries each second where Linux allows that. */
+    public static final long RESUMING_MILLIS = 2_500;
+
     /** One whose bytes are acknowledged is only slow, and a new one would be no quicker. */
     public static final long SILENT_MILLIS = 60_000;
 

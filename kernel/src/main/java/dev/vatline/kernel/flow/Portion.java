@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * that step has committed.
  */
 public final class Portion {
-    /** A portion's size, in {@link Costs}. The rest after one is no longer than it cost, however slow the disk. */
+    /** A portion's size, in {@link Costs}. The pause after a portion includes its seal, and never lasts longer than the portion cost. */
     public static final long NANOS = 2_000_000;
 
     /** Heavy work is slowed to an eighth of its pace or less by a log or a link that is behind, and never stopped. */
@@ -29,14 +29,21 @@ public final class Portion {
         COMMITTING
     }
 
+    private final LongSupplier nanos;
     private Phase phase = Phase.OPEN;
     private long sizeNanos = NANOS;
     private long roundNanos;
     private long spentNanos;
+    private long workedNanos;
     private long sealedNanos;
     private long sealedCostNanos;
     private int committingBatches;
     private int awaitedBatches;
+
+    /** @param nanos a steady clock */
+    public Portion(LongSupplier nanos) {
+        this.nanos = nanos;
+    }
 
     /**
      * Whether heavy work may go on.
@@ -45,20 +52,23 @@ public final class Portion {
      * @param isLinkBehind that only spaces oversized portions out. Vats that waited for a link would leave their mail
      *     unread, and so hold up the links into their own kernel.
      */
-    public boolean hasRoom(LongSupplier nanos, BooleanSupplier isStrained, BooleanSupplier isLinkBehind) {
+    public boolean hasRoom(BooleanSupplier isStrained, BooleanSupplier isLinkBehind) {
         if (phase == Phase.COMMITTING) {
             boolean waits = awaitedBatches > 0
                     || (sealedCostNanos >= sizeNanos + OVERSIZED_NANOS && isLinkBehind.getAsBoolean());
             long restNanos = isStrained.getAsBoolean()
                     ? Math.max(STRAINED_REST_NANOS, STRAINED_SLOWDOWN * sealedCostNanos)
                     : waits ? sealedCostNanos : 0;
-            phase = nanos.getAsLong() - sealedNanos >= restNanos ? Phase.OPEN : phase;
+            phase = nanos.getAsLong() - workedNanos >= restNanos ? Phase.OPEN : phase;
         }
         return phase == Phase.OPEN && !isSpent();
     }
 
     public void spend(long costNanos) {
-        spentNanos += costNanos;
+        if (costNanos > 0) {
+            spentNanos += costNanos;
+            workedNanos = phase == Phase.OPEN ? nanos.getAsLong() : workedNanos;
+        }
     }
 
     /** Whether the open batch ends a portion, and so should be sealed. */
@@ -66,11 +76,11 @@ public final class Portion {
         return spentNanos >= sizeNanos;
     }
 
-    public void sealed(long nowNanos) {
+    public void sealed() {
         committingBatches++;
         if (isSpent()) {
             if (phase == Phase.OPEN) {
-                sealedNanos = nowNanos;
+                sealedNanos = nanos.getAsLong();
                 sealedCostNanos = spentNanos;
                 phase = Phase.SEALED;
             }
@@ -79,7 +89,7 @@ public final class Portion {
     }
 
     /** Returns whether it needs another step to go on. */
-    public boolean stepEnded(LongSupplier nanos) {
+    public boolean stepEnded() {
         if (phase == Phase.FIRST_STEP) {
             resize(nanos.getAsLong() - sealedNanos);
             awaitedBatches = committingBatches;

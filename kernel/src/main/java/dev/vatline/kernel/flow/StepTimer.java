@@ -14,15 +14,17 @@ public final class StepTimer {
     static final long LONGEST_NANOS = 200_000_000;
 
     private long endNanos;
-    private long lastOtherNanos;
+    private long intakeSinceNanos;
+    private long lastIntakeNanos;
     private boolean isBehind;
 
     /** Returns how long other things have kept a kernel that is behind from its work. */
     public long start(long nowNanos) {
         long otherNanos = isBehind ? nowNanos - endNanos : 0;
-        long mostNanos = Math.clamp(TURNS_TO_INTAKE * lastOtherNanos, LONG_NANOS, LONGEST_NANOS);
-        endNanos = nowNanos + Math.clamp(TURNS_TO_INTAKE * otherNanos, Costs.QUANTUM_NANOS, mostNanos);
-        lastOtherNanos = otherNanos;
+        long intakeNanos = isBehind ? nowNanos - intakeSinceNanos : 0;
+        long mostNanos = Math.clamp(TURNS_TO_INTAKE * lastIntakeNanos, LONG_NANOS, LONGEST_NANOS);
+        endNanos = nowNanos + Math.clamp(TURNS_TO_INTAKE * intakeNanos, Costs.QUANTUM_NANOS, mostNanos);
+        lastIntakeNanos = intakeNanos;
         return otherNanos;
     }
 
@@ -32,6 +34,12 @@ public final class StepTimer {
 
     public void stop(long nowNanos, boolean hasMoreWork) {
         endNanos = nowNanos;
+        intakeSinceNanos = nowNanos;
         isBehind = hasMoreWork;
+    }
+
+    /** Leaves a seal's time out of the intake. Otherwise long steps and long seals would lengthen each other. */
+    public void sealed(long nowNanos) {
+        intakeSinceNanos = nowNanos;
     }
 }

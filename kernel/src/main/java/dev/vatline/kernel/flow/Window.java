@@ -26,6 +26,9 @@ public final class Window {
     /** A client that is past its window is let go on for this long at a time. */
     public static final long CLIENT_PACE_MILLIS = 100;
 
+    /** A source may be this far ahead of the slowest pace, so one that sends less than that never has to queue. */
+    public static final long FREE_DEBT_MILLIS = 250;
+
     /** How often a source looks again, when it waits for something that is moving. */
     public static final int MOVING_POLL_MILLIS = 4;
 
@@ -41,16 +44,16 @@ public final class Window {
     /** A narrow window must lapse, since it also counts calls that are held and may never be delivered. */
     private static final int NARROW_MILLIS = 1_000;
 
-    /** It then doubles this often. If it opened at once, a surge would pour in before any credit could close it. */
+    /** An opening window doubles this often. If it opened at once, a surge would pour in before any credit could close it. */
     private static final int DOUBLING_MILLIS = 125;
 
-    /** It opens to at least about as many calls as a kernel holds before it is busy. */
+    /** A window opens to at least about as many calls as a kernel holds before it is busy. */
     private static final int LEAST_OPENED_BYTES = 256 << 10;
 
     /** A link that has acknowledged nothing for this long may be failing over, and then no credit can come. */
     private static final int STALLED_MILLIS = 250;
 
-    /** It widens by one part in this many of what is delivered. */
+    /** A window widens by one part in this many of what is delivered. */
     private static final int GROWTH = 8;
 
     /** A vat is busy with more mail than this, in a kernel that has too much in all. */

@@ -7,7 +7,7 @@ import dev.vatline.base.Names;
 /**
  * Bytes that count against a connection until the call that carries them is delivered or rejected.
  *
- * @param kernel keeps the count. It is where the vat was when it sent.
+ * @param kernel where the vat was when it sent. If it has moved since, that kernel sends the credit on.
  * @param connection the kernel that the vat sent to, or {@link #SESSION}
  */
 public record Charge(int kernel, long vat, int connection, long bytes) {

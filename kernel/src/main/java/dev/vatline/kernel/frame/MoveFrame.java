@@ -2,23 +2,36 @@ package dev.vatline.kernel.frame;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.MalformedException;
 import dev.vatline.base.Names;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The frames that only a vat's move causes. */
-public sealed interface MoveFrame extends Frame {
+public sealed interface MoveFrame extends Frame
+        permits MergeFrame,
+                MoveFrame.Detour,
+                MoveFrame.Relayed,
+                MoveFrame.Reached,
+                MoveFrame.Told,
+                MoveFrame.Undone,
+                MoveFrame.Forget,
+                MoveFrame.Observe,
+                MoveFrame.Signal,
+                MoveFrame.Copied,
+                MoveFrame.Queued,
+                MoveFrame.Answered,
+                MoveFrame.Cut {
     /** The one tag that all of these have as a {@link Frame}. */
     int TAG = 32;
 
     /**
-     * A frame for an object that is not where it was sent.
+     * A frame for an object that is not where it was sent, or any frame that a merging kernel passes on.
      *
      * @param vat the object's, or {@link Names#NONE} if no kernel on the way has known it
      * @param position that of the frame at the kernel that relays it, which waits for {@link Reached}
+     * @param isStranded whether it has been stranded on the way, and nothing has been done about that
      */
-    record Detour(long vat, long position, Frame frame) implements MoveFrame {}
+    record Detour(long vat, long position, boolean isStranded, Frame frame) implements MoveFrame {}
 
     /**
      * Never sent. It stands at the gate for a frame that has been relayed, so that its position has not passed.
@@ -34,8 +47,8 @@ public sealed interface MoveFrame extends Frame {
     /** The answer to a watch that a vat made before it moved. */
     record Told(long vat, long promise, long ticket, Answer answer) implements MoveFrame {}
 
-    /** Lists or drops a call that was undone before its vat moved, and whose result has been let go since. */
-    record Undone(long vat, byte[] row, boolean isListed) implements MoveFrame {}
+    /** Lists or drops a call that was undone before its vat moved, and whose result has been let go since. Without a row, it is dropped. */
+    record Undone(long vat, long call, byte @Nullable [] row) implements MoveFrame {}
 
     /** Deletes what was left behind for a ticket, an object or a vat that is gone. */
     record Forget(long name) implements MoveFrame {}
@@ -118,7 +131,16 @@ public sealed interface MoveFrame extends Frame {
     /** The size of the rows or the values that it carries. */
     default long sizeBytes() {
         return switch (this) {
-            case Detour(long _, long _, Call call) -> call.steps().sizeBytes();
+            case Detour(long _, long _, boolean _, Frame frame) ->
+                switch (frame) {
+                    case Call call -> call.steps().sizeBytes();
+                    case Resolved resolved -> resolved.answer().sizeBytes();
+                    case Resolve(long _, Answer answer) -> answer.sizeBytes();
+                    case MoveFrame move -> move.sizeBytes();
+                    default -> 0;
+                };
+            case MergeFrame.Page page ->
+                page.rows().stream().mapToLong(CopiedRow::sizeBytes).sum();
             case Queued(byte[] _, Call call) -> call.steps().sizeBytes();
             case Queued(byte[] _, Told told) -> told.sizeBytes();
             case Told told -> told.answer.sizeBytes();
@@ -131,7 +153,8 @@ public sealed interface MoveFrame extends Frame {
 
     default void writeFields(Encoder out) {
         switch (this) {
-            case Detour it -> it.frame.write(out.tag(0).name(it.vat).name(it.position));
+            case Detour it ->
+                it.frame.write(out.tag(0).name(it.vat).name(it.position).flag(it.isStranded));
             case Queued it -> it.frame.write(out.tag(1).bytes(it.key));
             case Relayed it -> out.tag(2).number(it.kernel).name(it.position).name(it.earlier);
             case Reached it ->
@@ -149,7 +172,8 @@ public sealed interface MoveFrame extends Frame {
                         .number(it.number);
             case Copied it -> out.tag(8).name(it.vat).list(it.rows, CopiedRow::write);
             case Answered it -> it.answer.writeFields(out.tag(9).name(it.ticket));
-            case Undone it -> out.tag(11).name(it.vat).bytes(it.row).flag(it.isListed);
+            case MergeFrame it -> it.writeMergeFields(out.tag(12));
+            case Undone it -> out.tag(11).name(it.vat).name(it.call).optional(it.row, (bytes, to) -> to.bytes(bytes));
             case Cut it -> out.tag(10).name(it.vat).number(it.timeMillis).list(it.rows, CopiedRow::write);
         }
     }
@@ -157,7 +181,7 @@ public sealed interface MoveFrame extends Frame {
     static MoveFrame readFields(Decoder in) {
         int tag = in.tag();
         return switch (tag) {
-            case 0 -> new Detour(in.name(), in.name(), readInner(in));
+            case 0 -> new Detour(in.name(), in.name(), in.flag(), readInner(in));
             case 1 -> new Queued(in.bytes(), readInner(in));
             default -> readPlain(tag, in);
         };
@@ -165,13 +189,7 @@ public sealed interface MoveFrame extends Frame {
 
     private static Frame readInner(Decoder in) {
         int tag = in.tag();
-        if (tag != TAG) {
-            return Frame.read(tag, in);
-        }
-        if (readPlain(in.tag(), in) instanceof Told told) {
-            return told;
-        }
-        throw new MalformedException("a frame of a move is inside another");
+        return tag == TAG ? readPlain(in.tag(), in) : Frame.read(tag, in);
     }
 
     private static MoveFrame readPlain(int tag, Decoder in) {
@@ -186,7 +204,8 @@ public sealed interface MoveFrame extends Frame {
             case 8 -> new Copied(in.name(), in.list(CopiedRow::read));
             case 9 -> new Answered(in.name(), Answer.readFields(in));
             case 10 -> new Cut(in.name(), in.amount(), in.list(CopiedRow::read));
-            case 11 -> new Undone(in.name(), in.bytes(), in.flag());
+            case 11 -> new Undone(in.name(), in.name(), in.optional(Decoder::bytes));
+            case 12 -> MergeFrame.readMergeFields(in);
             default -> throw Decoder.unknown("frame of a move", tag);
         };
     }

@@ -1,25 +1,38 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Merges references that have arrived into a c-list, which has one entry for each name however often it comes. */
 public final class Adoption {
     private final int self;
+    private final Links links;
     private final Handles handles;
     private final CLists clists;
     private final Transit transit;
     private final Shortening shortening;
     private final Loops loops;
 
-    public Adoption(Store store, Handles handles, CLists clists, Transit transit, Shortening shortening, Loops loops) {
+    public Adoption(
+            Store store,
+            Links links,
+            Handles handles,
+            CLists clists,
+            Transit transit,
+            Shortening shortening,
+            Loops loops) {
         this.self = store.kernel();
+        this.links = links;
         this.handles = handles;
         this.clists = clists;
         this.transit = transit;
@@ -48,6 +61,8 @@ public final class Adoption {
                 if (clists.peek(holder, promise.name()) == null) {
                     Entry entry = clists.add(holder, new Handle(promise.name(), self, Fence.NONE, 0));
                     entry.isShared = Via.contains(promise.via(), promise.name());
+                } else if (promise.outcome() instanceof Outcome.Failure failure && Errors.isLoss(failure)) {
+                    strand(holder, promise.name());
                 }
             }
         }
@@ -72,6 +87,20 @@ public final class Adoption {
         }
     }
 
+    /**
+     * For a promise that arrives broken by a loss, though the holder knows its object. The holder's calls would have to
+     * follow the giver's, which may be lost, so its reference is stranded.
+     */
+    private void strand(long holder, long promise) {
+        Entry entry = clists.use(holder, promise);
+        if (entry.outcome instanceof Outcome.Reference(long object)
+                && !Names.isPromise(holder)
+                && !Names.isSystemVat(holder)) {
+            entry.breakWith(Errors.stranded());
+            clists.use(holder, object).breakWith(Errors.stranded());
+        }
+    }
+
     private void adopt(long holder, Copy.OfPromise copy) {
         Handle arrived = Handle.of(copy);
         Entry entry = clists.edit(holder, copy.name());
@@ -81,14 +110,18 @@ public final class Adoption {
             entry.inherit(holder, copy.past(), true);
             transit.own(copy.ticket(), holder, copy.name());
         } else if (entry.outcome != null) {
+            if (entry.lastFrame > links.passed(entry.handle.home)) {
+                handles.align(entry.handle, arrived);
+            }
             Entry late = new Entry(arrived);
             late.ticket = copy.ticket();
             if (entry.inherit(holder, copy.past(), false)) {
                 late.inherit(holder, copy.past(), false);
             }
             entry.lastFrame = shortening.leaveOldPath(holder, late, entry.outcome, false);
-            entry.handle.home = copy.home();
+            entry.handle.home = arrived.home;
         } else {
+            handles.align(entry.handle, arrived);
             if (entry.inherit(holder, copy.past(), false)) {
                 handles.follow(entry.handle, arrived.fence());
             }

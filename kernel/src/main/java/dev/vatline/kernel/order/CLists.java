@@ -2,11 +2,11 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Copy;
-import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Fence;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.ArrayDeque;
@@ -108,10 +108,14 @@ public final class CLists {
         if (Arrays.equals(gone, come)) {
             return;
         }
-        gone = sortedWithout(gone, owner);
-        come = sortedWithout(come, owner);
+        gone = sorted(gone);
+        come = sorted(come);
         for (int g = 0, c = 0; g < gone.length || c < come.length; ) {
-            if (c == come.length || (g < gone.length && gone[g] < come[c])) {
+            if (g < gone.length && gone[g] == owner) {
+                g++;
+            } else if (c < come.length && come[c] == owner) {
+                c++;
+            } else if (c == come.length || (g < gone.length && gone[g] < come[c])) {
                 unmention(holder, gone[g++]);
             } else if (g == gone.length || come[c] < gone[g]) {
                 mention(holder, come[c++]);
@@ -195,7 +199,7 @@ public final class CLists {
         return Objects.requireNonNullElse(sizes.peek(0, 0), new Sizes(0, 0, 0));
     }
 
-    private static long[] sortedWithout(long[] names, long owner) {
-        return Arrays.stream(names).filter(name -> name != owner).sorted().toArray();
+    private static long[] sorted(long[] names) {
+        return names.length < 2 ? names : Arrays.stream(names).sorted().toArray();
     }
 }

@@ -1,6 +1,6 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.kernel.link.Envelope;
+import dev.vatline.kernel.stream.Envelope;
 
 /**
  * The frame that references are about to travel in.

@@ -6,9 +6,10 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.Backlog;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.flow.Window;
+import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Charge;
-import dev.vatline.kernel.link.Links;
-import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Roster;
@@ -16,6 +17,9 @@ import dev.vatline.kernel.store.Rosters;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayList;
@@ -75,11 +79,13 @@ public final class Connections {
     private final Alarms alarms;
     private final Links links;
     private final Places places;
+    private final Homes homes;
     private final Mailboxes mailboxes;
     private final Table<Connection> connections;
     private final Rosters<Long> waiters;
 
-    Connections(Store store, Caps caps, Alarms alarms, Links links, Places places, Mailboxes mailboxes) {
+    Connections(Store store, Caps caps, Alarms alarms, Links links, Places places, Homes homes, Mailboxes mailboxes) {
+        this.homes = homes;
         this.store = store;
         this.caps = caps;
         this.alarms = alarms;
@@ -130,7 +136,13 @@ public final class Connections {
         return charge;
     }
 
+    /** Takes a delivered call off its connection's count. If the vat has moved, the credit is sent after it. */
     void credit(Charge charge, boolean isBehind) {
+        if (!homes.isHere(charge.vat())) {
+            links.post(homes.kernelOf(charge.vat()), homes.fenceOf(charge.vat()), false)
+                    .fill(new Frame.Credit(charge, isBehind));
+            return;
+        }
         Connection row = connections.edit(charge.vat(), charge.connection());
         if (row != null) {
             row.undeliveredBytes -= charge.bytes();
@@ -140,6 +152,45 @@ public final class Connections {
                 row.window.widen(charge.bytes());
             }
             review(charge.vat(), charge.connection(), row);
+        }
+    }
+
+    /** The connections that a vat has a count or a waiter for. */
+    public long[] of(long vat) {
+        return connections.minors(vat, 0, Integer.MAX_VALUE);
+    }
+
+    /** Takes a count and those who wait for room from a vat that is leaving, for {@link #takeOver} at its target. */
+    public byte[] handOver(long vat, int connection) {
+        Connection row = Objects.requireNonNull(connections.edit(vat, connection));
+        Encoder out = new Encoder(64).number(row.undeliveredBytes).flag(row.isCut);
+        row.window.write(out);
+        while (!row.wantingRoom.isEmpty()) {
+            long promise = Objects.requireNonNull(waiters.pop(row.wantingRoom));
+            places.awaitAnswer(promise);
+            out.name(promise);
+        }
+        clear(vat, connection, row);
+        return out.finish();
+    }
+
+    /** The vat must have arrived. Its continuations have brought their own waits for a cut. */
+    public void takeOver(long vat, int connection, byte[] handedOver) {
+        Connection row = connections.editOrAdd(vat, connection, Connection::new);
+        Decoder in = new Decoder(handedOver);
+        row.undeliveredBytes = in.number();
+        row.isCut = in.flag();
+        row.window = Window.read(in);
+        while (in.remaining() > 0) {
+            waiters.add(row.wantingRoom, in.name());
+        }
+        review(vat, connection, row);
+    }
+
+    /** Stops counting for a vat that has ended, since credits may no longer find it. */
+    public void end(long vat) {
+        for (long connection : of(vat)) {
+            clear(vat, (int) connection, Objects.requireNonNull(connections.edit(vat, connection)));
         }
     }
 
@@ -159,6 +210,11 @@ public final class Connections {
         boolean isHeld = !isAhead(vat, debt.connection(), debt.kernel());
         return Math.min(
                 debt.pay(pace, store.timeMillis()), isHeld ? Window.HELD_POLL_MILLIS : Window.MOVING_POLL_MILLIS);
+    }
+
+    /** Whether a source may go on in spite of a debt. */
+    public boolean isSmall(Debt debt) {
+        return debt.bytes() * 1000 <= caps.slowestBytesPerSecond() * Window.FREE_DEBT_MILLIS;
     }
 
     /** What a client that owes nothing may have unsaved. */
@@ -192,9 +248,12 @@ public final class Connections {
 
     public void ring(Alarms.Alarm alarm) {
         int connection = (int) alarm.detail();
-        Connection row = Objects.requireNonNull(connections.edit(alarm.vat(), connection));
-        row.reviewMillis = 0;
-        review(alarm.vat(), connection, row);
+        // A merge can bring a second alarm for a vat that has ended.
+        Connection row = connections.edit(alarm.vat(), connection);
+        if (row != null) {
+            row.reviewMillis = 0;
+            review(alarm.vat(), connection, row);
+        }
     }
 
     /** The connections that have the most undelivered, among the first {@code examined}. */
@@ -214,6 +273,23 @@ public final class Connections {
                 .sorted(Comparator.comparingLong(Backlog::undeliveredBytes).reversed())
                 .limit(limit)
                 .toList();
+    }
+
+    private void clear(long vat, int connection, Connection row) {
+        row.undeliveredBytes = 0;
+        row.isCut = false;
+        row.window = new Window();
+        review(vat, connection, row);
+    }
+
+    /** Resolves a wait for room. Its promise is in the kernel that made it, which the vat may have left. */
+    private void giveRoom(long promise) {
+        if (Names.maker(promise) == store.kernel()) {
+            places.settle(promise, Outcome.Data.NOTHING);
+        } else {
+            Answer room = new Answer(Outcome.Data.NOTHING, List.of(), Via.NONE);
+            links.post(Names.maker(promise), Fence.NONE, true).fill(new Frame.Resolved(promise, promise, room));
+        }
     }
 
     /** What is left of a connection's window. */
@@ -258,7 +334,7 @@ public final class Connections {
         boolean hasMoreToTell = row.isCut && !row.fearingCut.isEmpty();
         row.isCut &= !hasRoom || hasMoreToTell;
         for (int i = 0; i < STEP_WAITERS && hasRoom && !row.isCut && !row.wantingRoom.isEmpty(); i++) {
-            places.settle(Objects.requireNonNull(waiters.pop(row.wantingRoom)), Outcome.Data.NOTHING);
+            giveRoom(Objects.requireNonNull(waiters.pop(row.wantingRoom)));
         }
         boolean waits = row.isCut || !row.wantingRoom.isEmpty();
         // A credit comes when the count falls, but nothing comes when the link clears.

@@ -5,11 +5,11 @@ import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
-import dev.vatline.kernel.link.Envelope;
-import dev.vatline.kernel.link.Fence;
-import dev.vatline.kernel.link.Gate;
-import dev.vatline.kernel.link.Links;
-import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.stream.Envelope;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Gate;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.kernel.turn.Errors;
 import java.util.function.UnaryOperator;
 
@@ -48,7 +48,7 @@ final class Detours {
     /** Relays a frame that the gate has let go. A call must have been given its tickets and its result's place. */
     void relay(Envelope envelope, Frame arrived, int next) {
         long position = envelope.position();
-        long earlier = envelope.frame() instanceof MoveFrame.Detour detour ? detour.position() : Position.NONE;
+        long earlier = earlier(envelope);
         long vat = exports.vatOf(envelope.frame());
         if (links.isAbandoned(next)) {
             if (arrived instanceof Call call) {
@@ -61,7 +61,7 @@ final class Detours {
         }
 
         long[] after = Fence.union(gate.relayedFence(envelope), homes.fenceOf(vat));
-        UnaryOperator<Frame> detour = inner -> new MoveFrame.Detour(vat, position, inner);
+        UnaryOperator<Frame> detour = inner -> new MoveFrame.Detour(vat, position, false, inner);
 
         // A call may carry its own target, with its own position in that copy's fence.
         gate.holdRelayed(position, new MoveFrame.Relayed(next, Position.NONE, earlier));
@@ -77,6 +77,15 @@ final class Detours {
         gate.holdRelayed(position, new MoveFrame.Relayed(next, onward, earlier));
     }
 
+    /** Relays any frame, unread, to the heir of this kernel, which acts on it as this one would have. */
+    void passOn(Envelope envelope, int heir, long opening) {
+        long vat = envelope.frame() instanceof MoveFrame.Detour detour ? detour.vat() : Names.NONE;
+        long onward = links.post(heir, Fence.with(gate.relayedFence(envelope), opening), true)
+                .fill(new MoveFrame.Detour(
+                        vat, envelope.position(), envelope.isStranded(), MoveFrame.inside(envelope.frame())));
+        gate.holdRelayed(envelope.position(), new MoveFrame.Relayed(heir, onward, earlier(envelope)));
+    }
+
     /** Follows a frame's passing here. If another kernel relayed it, that one is told. */
     void confirm(Envelope envelope) {
         if (envelope.frame() instanceof MoveFrame.Detour detour) {
@@ -88,7 +97,7 @@ final class Detours {
     }
 
     void reached(MoveFrame.Reached reached) {
-        if (!reached.isStranded()) {
+        if (!reached.isStranded() && reached.object() != Names.NONE) {
             homes.learn(reached.object(), reached.home());
         }
         if (reached.position() != Position.NONE) {
@@ -127,7 +136,10 @@ final class Detours {
         if (end.isStranded()) {
             links.strand(position);
         }
-        tell(position, new MoveFrame.Reached(earlier, end.object(), end.home(), end.isStranded()));
+        // A frame that was stranded here was relayed only to keep the order. Report it as stranded even if it passed
+        // there.
+        boolean isStranded = links.isKnownStranded(self, position);
+        tell(position, new MoveFrame.Reached(earlier, end.object(), end.home(), isStranded));
         int sender = Position.sender(position);
         links.reportPassed(sender);
         if (sender == self) {
@@ -136,6 +148,12 @@ final class Detours {
     }
 
     private void tell(long position, MoveFrame.Reached reached) {
-        links.post(Position.sender(position), Fence.NONE, true).fill(reached);
+        if (reached.position() != Position.NONE || reached.object() != Names.NONE) {
+            links.postExactly(Position.sender(position), Fence.NONE, true).fill(reached);
+        }
+    }
+
+    private static long earlier(Envelope envelope) {
+        return envelope.frame() instanceof MoveFrame.Detour detour ? detour.position() : Position.NONE;
     }
 }

@@ -6,8 +6,8 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Past;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Roster;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.wire.Outcome;
 import org.jspecify.annotations.Nullable;
 

@@ -3,10 +3,11 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
-import dev.vatline.kernel.link.Gate;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Gate;
+import dev.vatline.kernel.stream.Successors;
 import dev.vatline.wire.Value;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,16 +18,14 @@ public final class Exports {
     private final int self;
     private final Homes homes;
     private final Mailboxes mailboxes;
-    private final long host;
-    private final Export hostExport;
+    private final Successors successors;
 
-    public Exports(Store store, Homes homes, Mailboxes mailboxes) {
+    public Exports(Store store, Successors successors, Homes homes, Mailboxes mailboxes) {
         self = store.kernel();
         this.homes = homes;
         this.mailboxes = mailboxes;
         exports = store.table(Space.EXPORTS, Export::write, Export::read);
-        host = Names.host(store.kernel());
-        hostExport = new Export(Names.systemVat(store.kernel()), Names.NONE);
+        this.successors = successors;
     }
 
     public void addObject(long object, long vat) {
@@ -39,7 +38,9 @@ public final class Exports {
     }
 
     public @Nullable Export find(long name) {
-        return name == host ? hostExport : exports.peek(name, 0);
+        return Names.isHost(name) && homes.makerOf(name) == self
+                ? new Export(Names.systemVat(Names.maker(name)), Names.NONE)
+                : exports.peek(name, 0);
     }
 
     /** Follows each change to an object's rows. */
@@ -144,12 +145,16 @@ public final class Exports {
 
     /** Where a frame goes from here: this kernel if its object is here or nowhere, or {@link Gate#NOT_FOR_OBJECT}. */
     int nextKernel(Frame frame) {
+        int heir = successors.heirFor(frame);
+        if (heir != Successors.NONE) {
+            return heir;
+        }
         long object = MoveFrame.objectOf(frame);
         if (object == Names.NONE) {
             return Gate.NOT_FOR_OBJECT;
         }
         long vat = Names.maker(object) == self && homes.isEmpty() ? Names.NONE : vatOf(frame);
-        return vat == Names.NONE ? Names.maker(object) : homes.kernelOf(vat);
+        return homes.avoidAbandoned(vat == Names.NONE ? homes.makerOf(object) : homes.kernelOf(vat), object);
     }
 
     /** Deletes what a move has yet to clear of an object that has been collected elsewhere. */

@@ -4,9 +4,9 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Resolution;
-import dev.vatline.kernel.link.Fence;
-import dev.vatline.kernel.link.Links;
-import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Position;
 import java.util.Arrays;
 
 /** One holder's grip on an object or a promise: part of a c-list entry, or a forwarder's own. */

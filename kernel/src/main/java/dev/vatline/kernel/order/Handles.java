@@ -6,12 +6,13 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.link.Abandonments;
-import dev.vatline.kernel.link.Envelope;
-import dev.vatline.kernel.link.Fence;
-import dev.vatline.kernel.link.Links;
-import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.stream.Abandonments;
+import dev.vatline.kernel.stream.Envelope;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Position;
+import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Arrays;
 
@@ -45,9 +46,12 @@ public final class Handles {
     private final Homes homes;
     private final Links links;
     private final Abandonments abandonments;
+    private final Successors successors;
     private final Exports exports;
 
-    public Handles(Store store, Links links, Abandonments abandonments, Homes homes, Exports exports) {
+    public Handles(
+            Store store, Links links, Abandonments abandonments, Successors successors, Homes homes, Exports exports) {
+        this.successors = successors;
         this.store = store;
         this.homes = homes;
         this.abandonments = abandonments;
@@ -58,6 +62,7 @@ public final class Handles {
 
     /** Takes the next position through a handle. */
     Envelope post(Handle handle, Order order) {
+        turnToHeir(handle);
         handle.prune(links);
         Envelope envelope = links.post(handle.home, handle.followed(), order != Order.LAZY);
         if (order == Order.FENCED) {
@@ -134,7 +139,10 @@ public final class Handles {
     Copy.OfObject split(Handle handle) {
         steer(handle);
         handle.prune(links);
-        if ((handle.home == self && exports.isHere(handle.name)) || Names.isHost(handle.name)) {
+        if (Names.isHost(handle.name)) {
+            return new Copy.OfObject(handle.name, handle.home, 1, handle.fence());
+        }
+        if (handle.home == self && exports.isHere(handle.name)) {
             return mint(handle.name, handle.fence());
         }
         if (handle.refill == Position.NONE && handle.weight < LOW_WEIGHT) {
@@ -166,6 +174,7 @@ public final class Handles {
 
     /** Turns a handle to where its object was last heard to be. It must have weight. */
     void steer(Handle handle) {
+        turnToHeir(handle);
         int home = homes.hint(handle.name);
         if (home != Homes.NOWHERE && !abandonments.has(home)) {
             redirect(handle, home);
@@ -209,6 +218,11 @@ public final class Handles {
 
     /** Brings a handle and a copy to one home, and returns the copy's fence there. The wrong one would only cost a detour. */
     private long[] reconcile(Handle handle, Copy.OfObject copy) {
+        Handle arrived = Handle.of(copy);
+        if (Names.kind(handle.name) == Names.Kind.RESOLVER) {
+            align(handle, arrived);
+            return arrived.fence();
+        }
         int home = homes.hint(handle.name);
         if (home == Homes.NOWHERE) {
             home = copy.home() == self || copy.home() != Names.maker(copy.name()) ? copy.home() : handle.home;
@@ -216,14 +230,15 @@ public final class Handles {
         if (abandonments.has(home)) {
             home = abandonments.has(handle.home) ? copy.home() : handle.home;
         }
-        Handle arrived = Handle.of(copy);
         redirect(arrived, home);
         redirect(handle, home);
         return arrived.fence();
     }
 
     /** Changes an object's handle to another home. If frames may be on the old way, a splice there waits for a close behind them. */
-    void redirect(Handle handle, int home) {
+    void redirect(Handle handle, int kernel) {
+        int home = successors.of(kernel);
+        turnToHeir(handle);
         if (handle.home == home) {
             return;
         }
@@ -231,13 +246,34 @@ public final class Handles {
         long splice = Position.NONE;
         if (handle.followed().length > 0 && abandonments.has(handle.home)) {
             // Those frames may be lost, and so is this position.
-            splice = Position.last(handle.home) - 1;
+            splice = Position.lost(handle.home);
         } else if (handle.followed().length > 0) {
             long ticket = store.fresh(Names.Kind.RECORD);
             emit(handle, Order.ASIDE, new Frame.Close(handle.name, false, ticket, Frame.Reach.MARKER, Via.NONE));
             splice = links.post(home, Fence.NONE, true)
                     .fill(new Frame.Splice(handle.name, ticket, Frame.Splice.UNTIL_CLOSED));
         }
+        turn(handle, home, splice);
+    }
+
+    /** Brings two handles for one promise or resolver to the same home. */
+    void align(Handle handle, Handle other) {
+        if (handle.home != other.home) {
+            successors.noteTwoHomes(handle.home, other.home);
+            turnToHeir(handle);
+            turnToHeir(other);
+        }
+    }
+
+    private void turnToHeir(Handle handle) {
+        int heir = successors.of(handle.home);
+        if (heir != handle.home) {
+            turn(handle, heir, links.translate(handle.home, handle.followed()));
+        }
+    }
+
+    /** Gives a handle a new home, where {@code splice} replaces its whole fence and any refill. */
+    private static void turn(Handle handle, int home, long splice) {
         if (handle.refill != Position.NONE) {
             handle.weight += splice == Position.NONE ? REFILL_WEIGHT : 0;
             handle.refill = splice;

@@ -9,9 +9,10 @@ import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Parcel;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.link.Envelope;
-import dev.vatline.kernel.link.Fence;
-import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.stream.Envelope;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.wire.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +44,13 @@ public final class Handover {
     /** Sends a frame toward a vat that is not here, in no order with others. */
     public void sendAfter(long vat, MoveFrame frame) {
         links.post(homes.kernelOf(vat), homes.fenceOf(vat), true).fill(frame);
+    }
+
+    /** Gives a kernel a hint of where objects are. */
+    public void publish(int kernel, long[] objects, int home) {
+        for (long object : objects) {
+            links.post(kernel, Fence.NONE, false).fill(new MoveFrame.Reached(Position.NONE, object, home, false));
+        }
     }
 
     public long send(int kernel, long last, MoveFrame frame) {

@@ -3,12 +3,13 @@ package dev.vatline.kernel.order;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
-import dev.vatline.kernel.link.Abandonments;
-import dev.vatline.kernel.link.Fence;
-import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Abandonments;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Position;
+import dev.vatline.kernel.stream.Successors;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -61,6 +62,7 @@ public final class Homes {
     private final int self;
     private final Mailboxes mailboxes;
     private final Abandonments abandonments;
+    private final Successors successors;
     private final Table<Whereabouts> vats;
     private final Table<Long> departed;
     private final Table<Integer> redirects;
@@ -76,7 +78,8 @@ public final class Homes {
     /** Objects and vats whose makers must be told that they are gone, before the step ends. */
     private final Deque<Long> gone = new ArrayDeque<>();
 
-    Homes(Store store, Mailboxes mailboxes, Abandonments abandonments) {
+    Homes(Store store, Mailboxes mailboxes, Abandonments abandonments, Successors successors) {
+        this.successors = successors;
         this.abandonments = abandonments;
         self = store.kernel();
         this.mailboxes = mailboxes;
@@ -88,7 +91,7 @@ public final class Homes {
     /** This kernel if the vat is here, or else the one to ask next. */
     public int kernelOf(long vat) {
         Whereabouts row = vats.peek(vat, 0);
-        return row == null ? Names.maker(vat) : row.kernel;
+        return successors.of(row == null ? Names.maker(vat) : row.kernel);
     }
 
     public boolean isHere(long vat) {
@@ -128,15 +131,24 @@ public final class Homes {
 
     /** Leaves it to the birth kernel to find a vat that has left. */
     public void stopPointing(long vat) {
-        if (Names.maker(vat) != self) {
+        int birth = makerOf(vat);
+        if (birth != self && !isTakingOverFrom(birth)) {
             vats.remove(vat, 0);
         }
     }
 
     /** Remembers the vat of an object that has left, if it was made here or its maker can no longer be asked. */
     public void noteDeparted(long object, long vat) {
-        if (Names.maker(object) == self || abandonments.has(Names.maker(object))) {
+        if (makerOf(object) == self || abandonments.has(Names.maker(object))) {
             departed.put(object, 0, vat);
+        }
+    }
+
+    /** Takes a row of a kernel that is being merged into this one. What this one knows is newer, unless the vat is there. */
+    public void putMerged(long vat, byte[] bytes, int source) {
+        Whereabouts row = Decoder.whole(bytes, Whereabouts::read);
+        if (successors.of(row.kernel) == source || vats.peek(vat, 0) == null) {
+            vats.put(vat, 0, row);
         }
     }
 
@@ -148,9 +160,9 @@ public final class Homes {
         }
     }
 
-    /** Whether no vat is away from here, and none has come. */
+    /** Whether no vat is away from here, none has come, and no kernel has been merged. */
     boolean isEmpty() {
-        return vats.size() == 0 && departed.size() == 0;
+        return vats.size() == 0 && departed.size() == 0 && successors.isEmpty();
     }
 
     boolean isSettled(long vat) {
@@ -161,7 +173,7 @@ public final class Homes {
     /** What a frame for a vat must follow, at {@link #kernelOf} it. */
     long[] fenceOf(long vat) {
         Whereabouts row = vats.peek(vat, 0);
-        return row == null ? Fence.NONE : Fence.of(row.cut);
+        return row == null || successors.of(row.kernel) != row.kernel ? Fence.NONE : Fence.of(row.cut);
     }
 
     long vatOfDeparted(long object) {
@@ -203,14 +215,29 @@ public final class Homes {
         redirects.put(object, 0, home);
     }
 
+    /** The next kernel on the way to an object. If that has been abandoned, a survey may have found where the object is. */
+    int avoidAbandoned(int next, long object) {
+        Integer found = abandonments.has(next) ? redirects.peek(object, 0) : null;
+        return found == null || successors.of(found) == self ? next : successors.of(found);
+    }
+
     int hint(long object) {
         Integer home = hints.isEmpty() ? null : hints.get(object);
         return home != null ? home : Objects.requireNonNullElse(redirects.peek(object, 0), NOWHERE);
     }
 
+    /** The kernel that made a name, or its heir. */
+    int makerOf(long name) {
+        return successors.of(Names.maker(name));
+    }
+
+    private boolean isTakingOverFrom(int kernel) {
+        return successors.mergingInto(self) == kernel;
+    }
+
     private void noteGone(long name) {
         forget(name);
-        if (Names.maker(name) != self) {
+        if (makerOf(name) != self) {
             gone.add(name);
         }
     }

@@ -7,8 +7,8 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Watcher;
-import dev.vatline.kernel.link.Envelope;
-import dev.vatline.kernel.link.Links;
+import dev.vatline.kernel.stream.Envelope;
+import dev.vatline.kernel.stream.Links;
 import dev.vatline.kernel.turn.Errors;
 import org.jspecify.annotations.Nullable;
 

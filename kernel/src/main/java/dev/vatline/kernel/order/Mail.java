@@ -31,6 +31,9 @@ public sealed interface Mail {
     /** For the system vat: a program's parked turns are to run again, from this id up. */
     record RetryParked(String program, long fromId) implements Mail {}
 
+    /** A timer or a timeout whose time has come. It waits behind earlier mail, so timers that start work cannot outrun it. */
+    record Due(long continuation) implements Mail {}
+
     default void write(Encoder out) {
         switch (this) {
             case Delivery(Call call) -> call.writeFields(out.tag(0));
@@ -40,6 +43,7 @@ public sealed interface Mail {
             case Resume(long object) -> out.tag(3).name(object);
             case RetryParked(String program, long fromId) ->
                 out.tag(4).text(program).name(fromId);
+            case Due(long continuation) -> out.tag(5).name(continuation);
         }
     }
 
@@ -51,6 +55,7 @@ public sealed interface Mail {
             case 2 -> new Unheld(in.name());
             case 3 -> new Resume(in.name());
             case 4 -> new RetryParked(in.text(), in.name());
+            case 5 -> new Due(in.name());
             default -> throw Decoder.unknown("mail", tag);
         };
     }

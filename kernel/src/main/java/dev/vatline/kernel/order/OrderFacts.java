@@ -6,7 +6,6 @@ import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.examine.Excerpt;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Frames;
-import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
@@ -32,10 +31,6 @@ public final class OrderFacts {
             case EXPORTS -> List.of(new Fact.Exported(key.major(), Export.read(in).vat));
             case DEPARTED_OBJECTS -> List.of(new Fact.Exported(key.major(), in.name()));
             case WHEREABOUTS -> List.of(new Fact.Whereabouts(Homes.Whereabouts.read(in).kernel));
-            case TICKETS ->
-                Ticket.read(in) instanceof Ticket.Answered(Answer answer)
-                        ? List.of(new Fact.Edge(Names.NONE, Frames.names(answer).toArray()))
-                        : List.of();
             case CONNECTIONS -> {
                 Connections.Connection row = Connections.Connection.read(in);
                 yield List.of(new Fact.Flow(

@@ -63,6 +63,13 @@ public final class Packing {
         if (known.outcome.references().length == 0) {
             return new Answer(known.outcome, List.of(), known.via);
         }
+        // Packing it once, for a watcher, may have shown it to be stranded.
+        Outcome.Failure cut = known.outcome instanceof Outcome.Reference(long object)
+                ? cutOf(holder, clists.use(holder, object))
+                : null;
+        if (cut != null) {
+            return Answer.of(cut.asRan());
+        }
         Bag bag = new Bag(holder, carrier);
         return transit.withinLimit(new Answer(bag.add(known.outcome), bag.close(), known.via));
     }
@@ -109,7 +116,7 @@ public final class Packing {
             for (int i = 0; i < names.length; i++) {
                 names[i] = sentAs.computeIfAbsent(names[i], this::enter);
             }
-            return new Value(value.bytes(), names);
+            return value.withReferences(names);
         }
 
         Outcome add(Outcome outcome) {
@@ -128,11 +135,16 @@ public final class Packing {
             return copies;
         }
 
-        /** A broken reference goes as a new, broken promise, so the recipient's own grip on the object is unharmed. */
+        /**
+         * A broken reference goes as a new, broken promise, so the recipient's own grip on the object is unharmed. So does a
+         * promise whose outcome was lost: the recipient may know that outcome, and its calls would run without the giver's.
+         */
         private long enter(long name) {
             Entry entry = clists.use(holder, name);
             unseen.see(entry);
-            Outcome.Failure cut = cutOf(holder, entry);
+            Outcome.Failure cut = entry.outcome instanceof Outcome.Failure lost && lost.equals(Errors.outcomeLost())
+                    ? lost
+                    : cutOf(holder, entry);
             if (cut == null) {
                 pending.add(entry);
                 return name;

@@ -5,8 +5,8 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Watcher;
-import dev.vatline.kernel.link.LinkSurvey;
 import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.stream.LinkSurvey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -140,6 +140,10 @@ final class PathSurvey {
         }
     }
 
+    boolean isUnresolved(long promise) {
+        return unresolved.contains(promise);
+    }
+
     boolean willHavePlace(long promise) {
         return places.containsKey(promise);
     }
@@ -178,7 +182,8 @@ final class PathSurvey {
             return end == End.LOST_PLACE || (end == End.OBJECT && path.closeExpectsSplice && !isSpliced);
         }
         if (path.hasMovingCalls) {
-            return true;
+            // A close can also end without loss: at a place that a cycle broke after the calls had passed it.
+            return !abandoned.isEmpty();
         }
         if (path.waitingCalls != null) {
             found.accept(path.waitingCalls.home, new Repair.Close(path.waitingCalls.name, ticket, isSpliced));

@@ -94,6 +94,14 @@ public final class Places {
         resolve(promise, new Answer(outcome, List.of(), Via.NONE), false);
     }
 
+    /** Notes that another kernel now decides a promise, and will send its answer. */
+    void awaitAnswer(long promise) {
+        Place place = edit(promise);
+        if (place != null) {
+            place.cause = Names.NONE;
+        }
+    }
+
     /** Breaks an unresolved place that is not the result of a call, and returns whether it did. */
     public boolean breakWith(long promise, Outcome.Failure failure) {
         Place place = places.peek(promise, 0);

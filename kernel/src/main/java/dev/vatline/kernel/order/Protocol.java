@@ -2,18 +2,20 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.frame.MoveFrame;
-import dev.vatline.kernel.link.Abandonments;
-import dev.vatline.kernel.link.Gate;
-import dev.vatline.kernel.link.Links;
-import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.stream.Abandonments;
+import dev.vatline.kernel.stream.Gate;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Seams;
+import dev.vatline.kernel.stream.Successors;
 import java.util.function.Consumer;
 
 /** The parts of the ordering protocol, wired together. Each uses only those that are made before it. */
 public final class Protocol {
     public final Abandonments abandonments;
+    public final Successors successors;
     public final Links links;
     public final Seams seams;
     public final Homes homes;
@@ -46,24 +48,33 @@ public final class Protocol {
             Consumer<MoveFrame> moves,
             FailureList failures) {
         abandonments = new Abandonments(store);
-        homes = new Homes(store, mailboxes, abandonments);
-        exports = new Exports(store, homes, mailboxes);
+        successors = new Successors(store);
+        homes = new Homes(store, mailboxes, abandonments, successors);
+        exports = new Exports(store, successors, homes, mailboxes);
         seams = new Seams(store, agenda);
         Gate gate = new Gate(store, exports::nextKernel, agenda, seams, abandonments);
-        links = new Links(store, settings, gate, abandonments, agenda, () -> agenda.size() + mailboxes.runnableMail());
+        links = new Links(
+                store,
+                settings,
+                gate,
+                abandonments,
+                successors,
+                agenda,
+                () -> agenda.size() + mailboxes.runnableMail());
 
-        handles = new Handles(store, links, abandonments, homes, exports);
+        handles = new Handles(store, links, abandonments, successors, homes, exports);
         clists = new CLists(store, handles);
         transit = new Transit(store, handles);
         unseen = new UnseenResults(handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
         shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen);
         Loops loops = new Loops(clists);
-        adoption = new Adoption(store, handles, clists, transit, shortening, loops);
-        retirement = new Retirement(store, agenda, links, homes, handles, clists, shortening, loops, unseen);
+        adoption = new Adoption(store, links, handles, clists, transit, shortening, loops);
+        retirement =
+                new Retirement(store, agenda, links, successors, homes, handles, clists, shortening, loops, unseen);
         places = new Places(store, agenda, alarms, handles, clists, transit, adoption, failures);
         replies = new Replies(store, links, handles, clists, transit, packing, places, failures);
-        connections = new Connections(store, settings.caps(), alarms, links, places, mailboxes);
+        connections = new Connections(store, settings.caps(), alarms, links, places, homes, mailboxes);
         Relay relay = new Relay(
                 store, links, handles, transit, places, replies, new Convoys(store, settings.convoyMessages()));
         forwarding =

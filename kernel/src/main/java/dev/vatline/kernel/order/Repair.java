@@ -23,6 +23,9 @@ public sealed interface Repair {
     /** As {@link Answer}, for an entry whose vat has moved since it watched. */
     record Tell(long vat, long promise, long ticket) implements Repair {}
 
+    /** Drops an undone call that its vat has taken along, if the record that would list it or drop it is lost. */
+    record DropCall(long vat, long call) implements Repair {}
+
     /** Deletes a ticket that a vat left behind before it was lost. */
     record Disown(long ticket) implements Repair {}
 

@@ -7,10 +7,10 @@ import dev.vatline.kernel.frame.Charge;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.link.Fence;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Objects;
 
@@ -61,6 +61,7 @@ public final class Repairing {
                 tell(Fence.NONE, new Frame.Resolved(holder, ticket, Answer.of(Errors.outcomeLost())));
             case Repair.Tell(long vat, long promise, long ticket) ->
                 tell(Fence.NONE, new MoveFrame.Told(vat, promise, ticket, Answer.of(Errors.outcomeLost())));
+            case Repair.DropCall(long vat, long call) -> tell(Fence.NONE, new MoveFrame.Undone(vat, call, null));
             case Repair.Disown(long ticket) -> protocol.transit.forget(ticket);
             case Repair.Redirect(long holder, long object, int home) -> {
                 protocol.homes.remember(object, home);
@@ -97,17 +98,13 @@ public final class Repairing {
         }
     }
 
-    /** What has retired since the survey had nothing to correct. */
+    /** Corrects a count. A name that has retired since the survey needs no correction. */
     private void weigh(Repair.Weight weight) {
         long name = weight.name();
         if (Names.isPromise(name) ? protocol.places.edit(name) == null : protocol.exports.find(name) == null) {
             return;
         }
-        Export export = protocol.exports.find(name);
-        if (export != null && weight.after().length == 0 && export.count + weight.now() + weight.later() <= 0) {
-            // If it is a resolver, it may well have been used.
-            protocol.places.resolve(protocol.exports.takePromise(name), Answer.of(Errors.outcomeLost()), false);
-        }
+
         if (weight.now() > 0) {
             tell(Fence.NONE, new Frame.Count(name, weight.now()));
         }

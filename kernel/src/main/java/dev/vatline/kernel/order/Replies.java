@@ -8,11 +8,11 @@ import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Reply;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Watcher;
-import dev.vatline.kernel.link.Envelope;
-import dev.vatline.kernel.link.Fence;
-import dev.vatline.kernel.link.Links;
-import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.stream.Envelope;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.wire.Outcome;
 import java.util.List;
 import java.util.function.Function;
@@ -117,7 +117,7 @@ public final class Replies {
 
     /** Takes an answer if it is to a watch that was made for the operator, and returns whether it was. */
     boolean takeForOperator(Frame.Resolved resolved) {
-        if (resolved.holder() != Names.systemVat(store.kernel()) || Names.isPromise(resolved.ticket())) {
+        if (!Names.isSystemVat(resolved.holder()) || Names.isPromise(resolved.ticket())) {
             return false;
         }
         transit.discard(resolved.answer().copies());

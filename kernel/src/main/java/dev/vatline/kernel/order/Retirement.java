@@ -2,8 +2,6 @@ package dev.vatline.kernel.order;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
-import dev.vatline.kernel.link.Links;
-import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Agenda;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Queues;
@@ -11,6 +9,9 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Span;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Position;
+import dev.vatline.kernel.stream.Successors;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Retirement {
     private final int self;
     private final Agenda agenda;
     private final Links links;
+    private final Successors successors;
     private final Homes homes;
     private final Handles handles;
     private final CLists clists;
@@ -46,6 +48,7 @@ public final class Retirement {
             Store store,
             Agenda agenda,
             Links links,
+            Successors successors,
             Homes homes,
             Handles handles,
             CLists clists,
@@ -55,6 +58,7 @@ public final class Retirement {
         this.self = store.kernel();
         this.agenda = agenda;
         this.links = links;
+        this.successors = successors;
         this.homes = homes;
         kept = store.table(Space.KEPT_ENTRIES, (always, out) -> out.flag(always), Decoder::flag);
         this.handles = handles;
@@ -85,20 +89,44 @@ public final class Retirement {
     }
 
     /** Removes an entry of a vat that will never send again, whatever mentions it. */
-    public void abandon(long vat, long name) {
+    public void abandon(long vat, long name, boolean isSession) {
         Entry entry = Objects.requireNonNull(clists.edit(vat, name));
-        // A client may have seen the outcome, and ended before it could say so.
-        unseen.letGo(entry, entry.isUnresolved());
+        if (isSession) {
+            unseen.holderEnded(entry, true);
+        } else {
+            unseen.letGo(entry, entry.isUnresolved());
+        }
         retire(vat, entry, false);
     }
 
     /** Stores an entry that a vat's source has copied, or removes it if {@code row} is null. */
     public void putCopy(long vat, long name, byte @Nullable [] row, int source) {
         Entry entry = row == null ? null : Decoder.whole(row, Entry::read);
-        clists.putCopy(vat, name, entry);
         if (entry != null) {
             entry.arriveFrom(source);
         }
+        put(vat, name, entry);
+    }
+
+    /** Stores an entry of a kernel that is being merged into this one. Its ticket comes too. */
+    public void putMerged(long holder, long name, byte[] row) {
+        Entry entry = Decoder.whole(row, Entry::read);
+        entry.arriveFrom(Homes.NOWHERE);
+        put(holder, name, entry);
+    }
+
+    /** Looks again at the entries that were kept until a merge was flushed. */
+    public void reviewAllKept() {
+        for (Key key : kept.allKeys()) {
+            if (homes.isHere(key.major())) {
+                kept.remove(key.major(), key.minor());
+                clists.doubt(key.major(), key.minor());
+            }
+        }
+    }
+
+    private void put(long vat, long name, @Nullable Entry entry) {
+        clists.putCopy(vat, name, entry);
         if (entry != null && entry.mentions == 0) {
             kept.put(vat, name, true);
         } else {
@@ -117,7 +145,7 @@ public final class Retirement {
     }
 
     /** Notes that more of this kernel's frames may have passed at a peer. */
-    void notePassed(int peer) {
+    public void notePassed(int peer) {
         if (isDue(peer)) {
             agenda.add(Agenda.Kind.LINGERING, peer);
         }
@@ -175,8 +203,13 @@ public final class Retirement {
 
     /** Every earlier frame must have passed too: an entry that was given two copies has closed two separate paths. */
     private boolean waitsFor(int peer, long sequence, long holder, Entry entry) {
-        if (entry.origin != Homes.NOWHERE && !homes.isSettled(holder)) {
+        if (hasUnpassedFramesElsewhere(holder, entry)) {
             kept.put(holder, entry.handle.name, true);
+            return true;
+        }
+        int merging = sequence == 0 ? Successors.NONE : successors.mergingInto(peer);
+        if (merging != Successors.NONE && waitsFor(merging, links.sent(merging), holder, entry)) {
+            // Its earlier frames may have gone to the kernel that the peer has taken over from.
             return true;
         }
         if (sequence <= links.passed(peer)) {
@@ -191,6 +224,13 @@ public final class Retirement {
             lingerers.push(peer, span, new Lingerer(links.sent(peer), holder, entry.handle.name));
         }
         return true;
+    }
+
+    /** Whether the holder has come from another kernel, by a move or a merge, and what it sent from there may not have passed. */
+    private boolean hasUnpassedFramesElsewhere(long holder, Entry entry) {
+        return homes.hasMoved(holder)
+                ? entry.origin != Homes.NOWHERE && !homes.isSettled(holder)
+                : Names.maker(holder) != self && successors.mergingInto(self) != Successors.NONE;
     }
 
     private boolean isDue(int peer) {

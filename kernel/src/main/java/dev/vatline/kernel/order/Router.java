@@ -5,13 +5,14 @@ import dev.vatline.kernel.frame.Answer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
-import dev.vatline.kernel.link.Abandonments;
-import dev.vatline.kernel.link.Envelope;
-import dev.vatline.kernel.link.Gate;
-import dev.vatline.kernel.link.Links;
-import dev.vatline.kernel.link.Position;
-import dev.vatline.kernel.link.Seams;
 import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.stream.Abandonments;
+import dev.vatline.kernel.stream.Envelope;
+import dev.vatline.kernel.stream.Gate;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Position;
+import dev.vatline.kernel.stream.Seams;
+import dev.vatline.kernel.stream.Successors;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -40,6 +41,7 @@ public final class Router {
     private final Mailboxes mailboxes;
     private final LostFrames lostFrames;
     private final Abandonments abandonments;
+    private final Successors successors;
     private long anomalies;
 
     Router(
@@ -70,10 +72,12 @@ public final class Router {
         this.mailboxes = mailboxes;
         this.lostFrames = protocol.lostFrames;
         this.abandonments = protocol.abandonments;
+        this.successors = protocol.successors;
     }
 
-    public void receive(int peer, byte[] packet) {
-        links.receive(peer, packet, this::arrive);
+    /** Takes a packet, which is final if it can no longer be taken back. */
+    public void receive(int peer, byte[] packet, boolean isFinal) {
+        links.receive(peer, packet, envelope -> arrive(envelope, isFinal));
         retirement.notePassed(peer);
         endStep();
     }
@@ -83,7 +87,7 @@ public final class Router {
         Envelope envelope = gate.release(task);
         if (envelope != null) {
             int sender = Position.sender(envelope.position());
-            act(envelope);
+            act(envelope, false);
             links.reportPassed(sender);
             if (sender == self) {
                 retirement.notePassed(self);
@@ -97,7 +101,7 @@ public final class Router {
         do {
             for (Envelope envelope = links.takeLocal(); envelope != null; envelope = links.takeLocal()) {
                 if (++frames <= STEP_FRAMES) {
-                    arrive(envelope);
+                    arrive(envelope, false);
                 } else {
                     gate.postpone(envelope);
                 }
@@ -122,18 +126,24 @@ public final class Router {
         return anomalies;
     }
 
-    private void arrive(Envelope envelope) {
+    private void arrive(Envelope envelope, boolean isCertain) {
         if (gate.arrive(envelope)) {
-            act(envelope);
+            act(envelope, isCertain);
         }
     }
 
-    private void act(Envelope envelope) {
+    /** @param isCertain whether the frame is known to have committed in another kernel */
+    private void act(Envelope envelope, boolean isCertain) {
+        int heir = successors.heirFor(envelope.frame());
+        if (heir != Successors.NONE) {
+            detours.passOn(envelope, heir, successors.opening());
+            return;
+        }
         Frame frame = MoveFrame.inside(envelope.frame());
         Frame left = envelope.isStranded() ? lostFrames.strand(envelope.position(), frame) : frame;
         int next = exports.nextKernel(envelope.frame());
         if (next == self || next == Gate.NOT_FOR_OBJECT) {
-            act(envelope, left);
+            act(envelope, left, isCertain);
             detours.confirm(envelope);
         } else {
             admit(frame);
@@ -141,7 +151,7 @@ public final class Router {
         }
     }
 
-    private void act(Envelope envelope, @Nullable Frame frame) {
+    private void act(Envelope envelope, @Nullable Frame frame, boolean isCertain) {
         switch (frame) {
             case Call call -> call(call, envelope.isStranded());
             case Frame.Count count -> count(count);
@@ -153,7 +163,7 @@ public final class Router {
             case Frame.Splice _, Frame.Renew _ -> {}
             case Frame.Stranded(long position) -> abandonments.strand(Position.sender(envelope.position()), position);
             case null -> {}
-            case Frame.Resolved resolved -> resolved(resolved, Position.sender(envelope.position()) != self);
+            case Frame.Resolved resolved -> resolved(resolved, isCertain);
             case Frame.Resolve resolve -> resolve(resolve);
             case Frame.Credit credit -> connections.credit(credit.charge(), credit.isBehind());
             case MoveFrame _ when envelope.isStranded() && isFromAbandoned(envelope) -> {}
@@ -245,7 +255,7 @@ public final class Router {
         }
     }
 
-    private void resolved(Frame.Resolved resolved, boolean isFromPeer) {
+    private void resolved(Frame.Resolved resolved, boolean isCertain) {
         Answer answer = resolved.answer();
         transit.admit(answer.copies());
         if (replies.takeForOperator(resolved)) {
@@ -264,7 +274,7 @@ public final class Router {
         if (Names.isPromise(entry.holder())) {
             adoption.tell(entry.holder(), entry.promise(), resolved.ticket(), answer);
         } else {
-            tell(entry.holder(), new Mail.Told(entry.promise(), resolved.ticket(), answer, isFromPeer));
+            tell(entry.holder(), new Mail.Told(entry.promise(), resolved.ticket(), answer, isCertain));
         }
     }
 

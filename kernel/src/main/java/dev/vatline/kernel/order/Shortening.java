@@ -3,7 +3,7 @@ package dev.vatline.kernel.order;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
-import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.stream.Position;
 import dev.vatline.wire.Outcome;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

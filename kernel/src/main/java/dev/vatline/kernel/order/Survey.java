@@ -9,17 +9,17 @@ import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.MoveFrame;
 import dev.vatline.kernel.frame.Resolution;
-import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
-import dev.vatline.kernel.link.Envelope;
-import dev.vatline.kernel.link.Fence;
-import dev.vatline.kernel.link.LinkSurvey;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.stream.Envelope;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.LinkSurvey;
 import dev.vatline.kernel.turn.Errors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -58,6 +58,7 @@ public final class Survey extends Tally {
     private final Set<Integer> abandoned;
     private final LinkSurvey links = new LinkSurvey();
     private final PathSurvey paths;
+    private final ResolverSurvey resolvers = new ResolverSurvey();
     private final Map<Integer, Long> lastBatches = new TreeMap<>();
     private final Map<Integer, List<Repair>> repairs = new TreeMap<>();
     private final Map<Long, Integer> homes = new HashMap<>();
@@ -65,7 +66,14 @@ public final class Survey extends Tally {
     private final Set<Long> admittedTickets = new HashSet<>();
     private final Map<Long, Integer> ownedTickets = new TreeMap<>();
     private final Set<Long> usedTickets = new HashSet<>();
-    private final Map<Charge, Long> uncreditedBytes = new LinkedHashMap<>();
+    private final Map<Repair.DropCall, Integer> keptCalls = new LinkedHashMap<>();
+    private final Set<Long> namedCalls = new HashSet<>();
+    /** Each connection's whole count, as a charge at the kernel that has it. */
+    private final List<Charge> counts = new ArrayList<>();
+
+    /** The charges that are still under way, by vat and connection. */
+    private final Map<Key, List<Charge>> charges = new HashMap<>();
+
     private final List<Grip> grips = new ArrayList<>();
     private final List<Grip> routes = new ArrayList<>();
 
@@ -81,8 +89,8 @@ public final class Survey extends Tally {
     /** Each position that something follows, by its home. */
     private final Set<Key> followed = new HashSet<>();
 
-    /** By name: the frames under way that add to its count, and how much they add. */
-    private final Map<Long, long[]> additions = new HashMap<>();
+    /** By name: the frames under way that add to its count or need it alive, and how much they add. */
+    private final Map<Long, List<Envelope>> awaited = new HashMap<>();
 
     private final Map<Long, Long> addedWeight = new HashMap<>();
     private int kernel;
@@ -108,6 +116,7 @@ public final class Survey extends Tally {
         Space.EXPORTS.forEach(rows, (key, in) -> {
             homes.put(key.major(), id);
             Export export = Export.read(in);
+            resolvers.exported(key.major(), id, export);
             if (export.isStrandedForOwner) {
                 grips.add(new Grip(id, export.vat, new Handle(key.major(), id, Fence.NONE, 0), true));
             }
@@ -115,12 +124,15 @@ public final class Survey extends Tally {
         Space.REDIRECTS.forEach(rows, (key, in) -> redirects.put(new Key(id, key.major()), in.count()));
         Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
-        Space.CONNECTIONS.forEach(
-                rows,
-                (key, in) -> uncreditedBytes.merge(
-                        new Charge(id, key.major(), (int) key.minor(), 0),
-                        Connections.Connection.read(in).undeliveredBytes,
-                        Long::sum));
+        Space.CONNECTIONS.forEach(rows, (key, in) -> {
+            Connections.Connection row = Connections.Connection.read(in);
+            counts.add(new Charge(id, key.major(), (int) key.minor(), row.undeliveredBytes));
+            Long promise = row.wantingRoom.first();
+            if (promise != null) {
+                paths.answer(promise, promise);
+            }
+        });
+        Space.CONNECTION_WAITERS.forEach(rows, (key, _) -> paths.answer(key.minor(), key.minor()));
         Space.TICKETS.forEach(rows, (key, in) -> {
             admittedTickets.add(key.major());
             switch (Ticket.read(in)) {
@@ -138,6 +150,9 @@ public final class Survey extends Tally {
         routes.forEach(this::redirect);
         ownedTickets.keySet().removeAll(usedTickets);
         ownedTickets.forEach((ticket, id) -> add(id, new Repair.Disown(ticket)));
+        keptCalls.keySet().removeIf(kept -> namedCalls.contains(kept.call()));
+        keptCalls.forEach((drop, id) -> add(id, drop));
+        resolvers.finish(excessWeights(), links, paths, this::add);
         boolean mustWait = weigh();
         mustWait |= paths.finish(links.seams(), this::add);
         for (int id : lastBatches.keySet()) {
@@ -150,11 +165,7 @@ public final class Survey extends Tally {
         loose.forEach(this::announce);
         mustWait |= changes.stream().anyMatch(change -> isCutOff(change.minor(), (int) change.major()));
         boolean isLast = !mustWait && repairs.isEmpty();
-        uncreditedBytes.forEach((key, bytes) -> {
-            if (bytes > 0) {
-                add(key.kernel(), new Repair.Credit(key.vat(), key.connection(), bytes));
-            }
-        });
+        counts.forEach(this::credit);
         for (int id : lastBatches.keySet()) {
             links.strandedAt(id).stream()
                     .filter(position -> !followed.contains(position))
@@ -177,6 +188,18 @@ public final class Survey extends Tally {
     public void told(long vat, Mail.Told told) {
         super.told(vat, told);
         paths.answer(told.ticket() == told.promise() ? vat : Names.NONE, told.ticket());
+    }
+
+    @Override
+    public void keptCall(long vat, long call) {
+        if (!endingVats.contains(vat)) {
+            keptCalls.put(new Repair.DropCall(vat, call), kernel);
+        }
+    }
+
+    @Override
+    public void named(long continuation) {
+        namedCalls.add(continuation);
     }
 
     @Override
@@ -229,12 +252,16 @@ public final class Survey extends Tally {
     @Override
     void count(Handle handle) {
         super.count(handle);
-        follow(handle);
+        // Nothing is sent again through the handle of a promise that has been given up.
+        if (handle.weight > 0 || !Names.isPromise(handle.name)) {
+            follow(handle);
+        }
     }
 
     private void follow(Handle handle) {
         if (!abandoned.isEmpty()) {
             loose.add(handle);
+            resolvers.held(handle);
         }
         follow(handle.home, Fence.with(handle.followed(), handle.refill));
     }
@@ -250,13 +277,17 @@ public final class Survey extends Tally {
         paths.frame(kernel, frame, false);
         switch (frame) {
             case Call call -> {
+                awaitBeforeRelease(call.target(), envelope);
                 waiting(call);
                 call.steps().toList().forEach(parcel -> arriving(parcel.copies()));
                 if (!homes.containsKey(call.reply().place())) {
                     change(call.reply().place(), 1, envelope);
                 }
             }
-            case Frame.Count(long target, long change) -> change(target, change, envelope);
+            case Frame.Count(long target, long change) -> {
+                change(target, change, envelope);
+                resolvers.held(new Handle(target, kernel, envelope.after(), 0));
+            }
             case Frame.Watch watch -> change(watch.target(), watch.holds() ? 1 : 0, envelope);
             case Frame.Close close -> change(close.target(), close.drops() ? -1 : 0, envelope);
             case Frame.Resolved resolved -> arriving(resolved.answer().copies());
@@ -267,9 +298,15 @@ public final class Survey extends Tally {
                 paths.answer(told.ticket() == told.promise() ? told.vat() : Names.NONE, told.ticket());
                 arriving(told.answer().copies());
             }
+            case MoveFrame.Undone undone -> named(undone.call());
             case MoveFrame.Forget(long name) -> usedTickets.add(name);
+            case MoveFrame.Relayed relayed -> {
+                follow(kernel, Fence.of(envelope.position()));
+                follow(relayed.kernel(), Fence.of(relayed.position()));
+            }
             case MoveFrame _ -> {}
-            case Frame.Splice _, Frame.Unseen _, Frame.Stranded _, Frame.Renew _ -> {}
+            case Frame.Splice splice -> awaitBeforeRelease(splice.target(), envelope);
+            case Frame.Unseen _, Frame.Stranded _, Frame.Renew _ -> {}
         }
     }
 
@@ -287,17 +324,39 @@ public final class Survey extends Tally {
     private void change(long name, long change, Envelope envelope) {
         hold(name, -change);
         changes.add(new Key(kernel, name));
-        // A position means something only at its own receiver, which an object may have left.
-        if (change > 0 && name != Names.NONE && homes.getOrDefault(name, kernel) == kernel) {
-            additions.merge(name, Fence.of(envelope.position()), Via::join);
+        if (change > 0 && awaitBeforeRelease(name, envelope)) {
             addedWeight.merge(name, change, Long::sum);
         }
     }
 
+    /**
+     * Has an object's lost weight removed only after a frame that needs the object, since the frame's sender may be the lost
+     * holder. Returns false if the object has left the frame's receiver, because a position can be awaited only there.
+     */
+    private boolean awaitBeforeRelease(long name, Envelope envelope) {
+        boolean isAtHome = name != Names.NONE && homes.getOrDefault(name, kernel) == kernel;
+        if (isAtHome) {
+            awaited.computeIfAbsent(name, _ -> new ArrayList<>()).add(envelope);
+        }
+        return isAtHome;
+    }
+
     private void charge(@Nullable Charge charge) {
         if (charge != null) {
-            uncreditedBytes.merge(
-                    new Charge(charge.kernel(), charge.vat(), charge.connection(), 0), -charge.bytes(), Long::sum);
+            charges.computeIfAbsent(new Key(charge.vat(), charge.connection()), _ -> new ArrayList<>())
+                    .add(charge);
+        }
+    }
+
+    /** Gives a connection the credits that are lost, or that would have to follow its vat through an abandoned kernel. */
+    private void credit(Charge count) {
+        long due = charges.getOrDefault(new Key(count.vat(), count.connection()), List.of()).stream()
+                .filter(charge -> charge.kernel() == count.kernel()
+                        || !(abandoned.contains(charge.kernel()) || abandoned.contains(Names.maker(charge.vat()))))
+                .mapToLong(Charge::bytes)
+                .sum();
+        if (count.bytes() > due) {
+            add(count.kernel(), new Repair.Credit(count.vat(), count.connection(), count.bytes() - due));
         }
     }
 
@@ -317,11 +376,23 @@ public final class Survey extends Tally {
             if (home == null) {
                 mustWait |= excess != 0 && paths.willHavePlace(name);
             } else if (excess != 0 || (added > 0 && links.abandonedBy(home).containsValue(false))) {
-                long[] after = additions.getOrDefault(name, Fence.NONE);
+                long[] after = lastOf(awaited.getOrDefault(name, List.of()));
                 add(home, new Repair.Weight(name, added + Math.max(excess, 0), Math.min(excess, 0) - added, after));
             }
         }
         return mustWait;
+    }
+
+    /** The positions of those frames that no other follows, latest first, so that a long backlog makes a short fence. */
+    private static long[] lastOf(List<Envelope> frames) {
+        Set<Long> followed = new HashSet<>();
+        frames.forEach(frame -> Arrays.stream(frame.after()).forEach(followed::add));
+        return frames.stream()
+                .map(Envelope::position)
+                .filter(position -> !followed.contains(position))
+                .sorted(Comparator.reverseOrder())
+                .mapToLong(Long::longValue)
+                .toArray();
     }
 
     /** An old home finds a surviving object by way of the object's maker and of its vat's birth kernel. */

@@ -7,9 +7,9 @@ import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Copy;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Steps;
-import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.stream.Position;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,6 +83,12 @@ public sealed class Tally permits Survey {
 
     /** Hears of each call that waits anywhere. Its copies are counted apart, since some may have been adopted. */
     public void waiting(Call call) {}
+
+    /** Hears of each call that a vat keeps for a retry. */
+    public void keptCall(long vat, long call) {}
+
+    /** Hears of each saved message that a list or a queue names, so that it will be run or dropped. */
+    public void named(long continuation) {}
 
     /** Hears of each vat that is ending, before its entries. */
     public void ending(long vat) {}

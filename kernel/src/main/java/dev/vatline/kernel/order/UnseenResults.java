@@ -15,6 +15,8 @@ import dev.vatline.wire.Outcome;
  * goes ahead of the count, and the call is listed.
  */
 public final class UnseenResults {
+    private static final String PERHAPS_SEEN = " (its caller ended, and may have seen this)";
+
     private final Handles handles;
     private final FailureList failures;
 
@@ -46,6 +48,20 @@ public final class UnseenResults {
             failures.add(failure);
         }
         see(entry);
+    }
+
+    /**
+     * Notes that a client has ended without saying whether it looked. It may have acted on a failure that it could have
+     * been told, so that is listed with a warning, and without its call.
+     */
+    public void holderEnded(Entry entry, boolean mayRetry) {
+        if (entry.attention == Attention.OWED && entry.outcome instanceof Outcome.Failure failure) {
+            failures.add(new Outcome.Failure(
+                    failure.certainty(), failure.type(), failure.message(), failure.origin() + PERHAPS_SEEN));
+            see(entry);
+        } else {
+            letGo(entry, mayRetry && entry.isUnresolved());
+        }
     }
 
     /** Notes that an entry is about to settle, and returns whether it must keep its count. */

@@ -37,17 +37,19 @@ public final class Agenda {
     private final Table<Task> table;
     private final Queues<Task> tasks;
     private final FairQueue flows = new FairQueue(Costs.QUANTUM_NANOS);
+    private final Store store;
     private long flow;
     private long takenFlow;
 
     public Agenda(Store store) {
+        this.store = store;
         spans = store.table(Space.AGENDA_SPAN, Span::write, Span::read);
         table = store.table(
                 Space.AGENDA,
                 (task, out) -> out.choice(task.kind).name(task.subject),
                 in -> new Task(in.choice(Kind.values()), in.name()));
         tasks = new Queues<>(table);
-        spans.allKeys().forEach(key -> flows.wake(key.major(), key.major()));
+        spans.allKeys().forEach(key -> flows.wake(key.major()));
     }
 
     /** Whose work is being done. */
@@ -64,7 +66,8 @@ public final class Agenda {
         long owner = kind == Kind.VAT ? subject : flow;
         Span span = spans.editOrAdd(owner, 0, Span::new);
         if (span.isEmpty()) {
-            flows.wake(owner, flow);
+            flows.setTime(store.timeMillis());
+            flows.wake(owner);
         }
         tasks.push(owner, span, new Task(kind, subject));
     }
@@ -79,7 +82,7 @@ public final class Agenda {
 
     /** The next task, or null. {@link #finish} must follow it. */
     public @Nullable Task take(boolean admitsHeavyWork) {
-        takenFlow = flows.next(admitsHeavyWork);
+        takenFlow = flows.take(admitsHeavyWork);
         if (takenFlow == FairQueue.NONE) {
             return null;
         }
@@ -93,6 +96,7 @@ public final class Agenda {
         if (!hasMore) {
             spans.remove(takenFlow, 0);
         }
+        flows.setTime(store.timeMillis());
         return flows.worked(slice.elapsedNanos(), slice.bytes(), hasMore);
     }
 }

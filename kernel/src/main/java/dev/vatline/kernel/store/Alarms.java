@@ -1,5 +1,7 @@
 package dev.vatline.kernel.store;
 
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -8,7 +10,7 @@ import java.util.TreeSet;
 public final class Alarms {
     /** What an alarm is for. Stored by position, so new kinds go at the end. */
     public enum Kind {
-        /** The id becomes one of the vat's notices. */
+        /** The id is a continuation that is due, or a paced object to look at. */
         NOTICE,
         /** The session may have expired. */
         SESSION,
@@ -23,7 +25,15 @@ public final class Alarms {
     }
 
     /** One alarm. No two alarms have the same id and deadline. */
-    public record Alarm(Kind kind, long vat, long id, long detail) {}
+    public record Alarm(Kind kind, long vat, long id, long detail) {
+        public void write(Encoder out) {
+            out.choice(kind).name(vat).name(id).number(detail);
+        }
+
+        public static Alarm read(Decoder in) {
+            return new Alarm(in.choice(Kind.values()), in.name(), in.name(), in.number());
+        }
+    }
 
     private static final int NEAR_ALARMS = 256;
     private static final Key END = new Key(Long.MAX_VALUE, 0);
@@ -39,11 +49,7 @@ public final class Alarms {
     public Alarms(Store store) {
         this.store = store;
 
-        alarms = store.table(
-                Space.ALARMS,
-                (alarm, out) ->
-                        out.choice(alarm.kind).name(alarm.vat).name(alarm.id).number(alarm.detail),
-                in -> new Alarm(in.choice(Kind.values()), in.name(), in.name(), in.number()));
+        alarms = store.table(Space.ALARMS, Alarm::write, Alarm::read);
     }
 
     public void set(long deadlineMillis, Alarm alarm) {

@@ -4,7 +4,6 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
-import dev.vatline.kernel.examine.Fact;
 import dev.vatline.wire.Value;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -87,11 +86,14 @@ public final class SavedSizes {
                 : store.rows().get(UNCOUNTED_KEY);
     }
 
+    /** What a vat has saved. If that is an estimate, it is of its tables' rows and their bytes. */
+    public record Totals(
+            long objects, long tableRows, long references, long continuations, long bytes, boolean isEstimate) {}
+
     /** What a stored row of counters says. */
-    public static Fact.Sizes describe(long vat, Decoder row, boolean isComplete) {
+    public static Totals describe(Decoder row, boolean isComplete) {
         Counts counts = Counts.read(row);
-        return new Fact.Sizes(
-                vat,
+        return new Totals(
                 counts.objects,
                 counts.isEstimate ? SAMPLE * counts.sampledRows : counts.rows,
                 counts.references,
@@ -188,7 +190,7 @@ public final class SavedSizes {
     }
 
     private void countTableRow(Space space, long holder, int rows, long bytes) {
-        if (isListed(store.kernel(), holder)) {
+        if (isListed(holder)) {
             Counts counts = edit(holder);
             counts.objects += space == Space.STATES ? rows : 0;
             counts.references += space == Space.ENTRIES ? rows : 0;
@@ -201,7 +203,7 @@ public final class SavedSizes {
     private void countObjectRow(long vat, byte[] key, @Nullable Value old, @Nullable Value row) {
         int rows = (row == null ? 0 : 1) - (old == null ? 0 : 1);
         long bytes = (row == null ? 0L : row.sizeBytes()) - (old == null ? 0 : old.sizeBytes());
-        if ((rows != 0 || bytes != 0) && isListed(store.kernel(), vat)) {
+        if ((rows != 0 || bytes != 0) && isListed(vat)) {
             Counts counts = edit(vat);
             if (!counts.isEstimate) {
                 counts.rows += rows;
@@ -226,8 +228,8 @@ public final class SavedSizes {
     }
 
     /** Whether a holder has counters. A place has none, and neither has the system vat. */
-    public static boolean isListed(int kernel, long holder) {
-        return Names.kind(holder) == Names.Kind.RECORD && holder != Names.systemVat(kernel);
+    public static boolean isListed(long holder) {
+        return Names.kind(holder) == Names.Kind.RECORD && !Names.isSystemVat(holder);
     }
 
     private boolean isCounted(byte[] key) {

@@ -40,6 +40,11 @@ final class Slots<V> {
     private int size;
     private int hand;
 
+    static int hash(long major, long minor) {
+        long mixed = (major * 0x9E37_79B9_7F4A_7C15L + (minor >>> 6)) * 0xD6E8_FEB8_6659_FD93L;
+        return (int) (mixed >>> 32) + (int) (minor & 63);
+    }
+
     @Nullable
     Slot<V> get(long major, long minor) {
         Slot<V> slot = buckets[bucket(major, minor)];
@@ -117,8 +122,7 @@ final class Slots<V> {
     }
 
     private int bucket(long major, long minor) {
-        long mixed = (major * 0x9E37_79B9_7F4A_7C15L + (minor >>> 6)) * 0xD6E8_FEB8_6659_FD93L;
-        return ((int) (mixed >>> 32) + (int) (minor & 63)) & (buckets.length - 1);
+        return hash(major, minor) & (buckets.length - 1);
     }
 
     @SuppressWarnings("unchecked") // Java has no arrays of a generic type.

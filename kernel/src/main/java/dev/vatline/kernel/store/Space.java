@@ -101,10 +101,10 @@ public enum Space {
     STALLED_PROMISES(43),
     /** (last position, 0): the first of a stretch of positions that have not arrived, though a later one has. */
     GAPS(44),
-    /** (peer and first sequence number, index): a part of a large bundle in {@link #OUTBOXES}. */
-    LEAVING_CHUNKS(45),
-    /** (first position, index): a part of a large bundle whose last part has not arrived. */
-    ARRIVED_CHUNKS(46),
+    /** (number, index): a part of a blob that is stored in parts. */
+    BLOB_PARTS(45),
+    /** (number, 0): a blob that is being written or waits to be mentioned. See {@link BlobDraft}. */
+    BLOB_DRAFTS(46),
     /** (vat, 0): how much it has saved. See {@link SavedSizes}. */
     SAVED_SIZES(47),
     /** (kernel, 0): an abandoned kernel, and whether frames still wait for its lost ones. */
@@ -132,7 +132,17 @@ public enum Space {
     /** (vat, id): a continuation whose time came before its vat had arrived. */
     DUE_ON_ARRIVAL(59),
     /** (object, 0): where an object was found, after the way there had been abandoned. */
-    REDIRECTS(60);
+    REDIRECTS(60),
+    /** (0, 0): the last order to break a promise that was carried out. */
+    LAST_BREAK(61),
+    /** (kernel, 0): the heir of a kernel that is being merged or has been, and how far that has got. */
+    SUCCESSORS(62),
+    /** (0, 0): this kernel's merge into its heir. */
+    MERGE(63),
+    /** (kernel, 0): a kernel that the merge waits for. */
+    AWAITED_KERNELS(64),
+    /** (deadline, id): a merging kernel's alarm that came due before its last rows had arrived. */
+    EARLY_ALARMS(65);
 
     private static final List<Space> BY_CODE = List.of(values());
 
@@ -159,7 +169,7 @@ public enum Space {
         Arrays.fill(end, (byte) 0xFF);
         end[0] = code;
         for (Rows.Row row : rows.scan(new byte[] {code}, end, Integer.MAX_VALUE, false)) {
-            Decoder in = new Decoder(row.value()).fetching(number -> Blobs.fetch(rows, number));
+            Decoder in = Blobs.open(rows, row.value(), _ -> {});
             action.accept(Key.of(Arrays.copyOf(row.key(), 1 + 2 * Long.BYTES)), in);
         }
     }

@@ -2,6 +2,7 @@ package dev.vatline.kernel.store;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.LargeArray;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** A kernel's rows, its tables over them, and the two counters that never go back: names and time. */
 public final class Store {
@@ -26,6 +28,7 @@ public final class Store {
     private final int kernel;
     private final Rows rows;
     private final int cachedRows;
+    private final int partBytes;
     private final List<Table<?>> tables = new ArrayList<>();
     private final long[] sizes = new long[Space.CODES];
     private final Encoder encoder = new Encoder(1024);
@@ -37,7 +40,8 @@ public final class Store {
     private long loadedBytes;
 
     /** @param blobBytes an array of this size in a table's row is stored apart from the row */
-    public Store(int kernel, Rows rows, int cachedRows, int blobBytes) {
+    public Store(int kernel, Rows rows, int cachedRows, int blobBytes, int partBytes) {
+        this.partBytes = partBytes;
         this.blobs = new Blobs(rows, blobBytes);
         this.kernel = kernel;
         this.rows = rows;
@@ -50,6 +54,11 @@ public final class Store {
         if (header != null) {
             savedSizes.resume(sizes[Space.VATS.code()] > 1);
         }
+    }
+
+    /** Whether it has never been flushed. */
+    public boolean isNew() {
+        return rows.get(HEADER_KEY) == null;
     }
 
     public int kernel() {
@@ -75,9 +84,25 @@ public final class Store {
         return rows;
     }
 
-    /** A large array that a stored row mentions. */
-    public byte[] blob(long number) {
-        return Blobs.fetch(rows, number);
+    /** Reads any kernel's stored row with its blobs, and tells the size of each. */
+    public static Decoder open(Rows rows, byte[] row, IntConsumer blobSizes) {
+        return Blobs.open(rows, row, blobSizes);
+    }
+
+    /** The size of the parts that this kernel cuts large arrays into. */
+    public int partBytes() {
+        return partBytes;
+    }
+
+    /** Writes an array in parts, all at once. It goes at the end of this batch, unless a row mentions it by then. */
+    public LargeArray writeInParts(byte[] bytes) {
+        LargeArray source = LargeArray.of(bytes, partBytes);
+        PartedBlob blob = blobs.start(bytes.length, partBytes);
+        for (int index = 0; index < blob.parts(); index++) {
+            rowsToChange().insert(blob.partKey(index), source.part(index));
+        }
+        blobs.unmention(blob);
+        return blob;
     }
 
     public long fresh(Names.Kind kind) {

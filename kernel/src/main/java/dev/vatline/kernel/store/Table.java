@@ -22,6 +22,7 @@ public final class Table<V> {
 
     private final Store store;
     private final Space space;
+    private final byte[] lentKey;
     private final boolean isCounted;
     private final BiConsumer<V, Encoder> writer;
     private final Function<Decoder, V> reader;
@@ -33,6 +34,9 @@ public final class Table<V> {
     /** Since the last scan in this batch. Null if there has been none. */
     private @Nullable List<@Nullable Slot<V>> addedOrRemoved;
 
+    /** Null until a row leaves a cache that held them all. */
+    private @Nullable EvictedKeys evictedKeys;
+
     private long size;
     private long cachedSize;
     private long cachedBytes;
@@ -40,6 +44,7 @@ public final class Table<V> {
     Table(Store store, Space space, long size, BiConsumer<V, Encoder> writer, Function<Decoder, V> reader) {
         this.store = store;
         this.space = space;
+        lentKey = Key.toBytes(space, 0, 0);
         isCounted = SavedSizes.SPACES.contains(space);
         this.size = size;
         this.writer = writer;
@@ -140,6 +145,7 @@ public final class Table<V> {
             Objects.requireNonNull(remove(major, minor));
         } else {
             store.rowsToChange().delete(Key.toBytes(space, major, minor));
+            noteNotEvicted(major, minor);
             size--;
         }
     }
@@ -201,11 +207,17 @@ public final class Table<V> {
         dirty.clear();
         addedOrRemoved = null;
         while (cachedSize > cachedRows || cachedBytes > (long) cachedRows * USUAL_ROW_BYTES) {
+            if (evictedKeys == null && cachedSize == size) {
+                evictedKeys = new EvictedKeys(cachedRows);
+            }
             Slot<V> evicted = cache.evict();
+            if (evictedKeys != null) {
+                evictedKeys.add(evicted.major, evicted.minor);
+            }
             if (!evicted.blobs.isEmpty()) {
                 evicted.blobs.forEach(store.blobs::uncache);
             }
-            cachedBytes -= evicted.sizeBytes;
+            cachedBytes -= memoryBytes(evicted);
             cachedSize--;
         }
         cache.trim();
@@ -242,7 +254,8 @@ public final class Table<V> {
         if (slot != null) {
             return slot.value == null ? null : slot;
         }
-        return cachedSize == size ? null : load(major, minor);
+        boolean isAbsent = cachedSize == size || (evictedKeys != null && !evictedKeys.mayContain(major, minor));
+        return isAbsent ? null : load(major, minor);
     }
 
     private @Nullable Slot<V> load(long major, long minor) {
@@ -250,15 +263,22 @@ public final class Table<V> {
         if (bytes == null) {
             return null;
         }
+        noteNotEvicted(major, minor);
         V value = store.blobs.decode(bytes, reader);
         Slot<V> slot = cache.add(major, minor);
         slot.value = value;
         slot.isStored = true;
         noteStored(slot, bytes.length, store.blobs.takeMentions());
-        store.noteLoaded(slot.sizeBytes);
+        store.noteLoaded(memoryBytes(slot));
         cachedSize++;
 
         return slot;
+    }
+
+    private void noteNotEvicted(long major, long minor) {
+        if (evictedKeys != null) {
+            evictedKeys.remove(major, minor);
+        }
     }
 
     private void markDirty(Slot<V> slot) {
@@ -279,15 +299,12 @@ public final class Table<V> {
         V value = slot.value;
         int bytesBefore = slot.sizeBytes;
         if (value != null) {
-            byte[] bytes = store.blobs.encode(value, writer);
-            if (slot.isStored) {
-                store.rows().put(Key.toBytes(space, slot.major, slot.minor), bytes);
-            } else {
-                store.rows().insert(Key.toBytes(space, slot.major, slot.minor), bytes);
-            }
-            noteStored(slot, bytes.length, store.blobs.takeMentions());
+            Encoder row = store.blobs.encode(value, writer);
+            int rowBytes = row.size();
+            store.rows().writeLent(Key.fill(lentKey, slot.major, slot.minor), row, !slot.isStored);
+            noteStored(slot, rowBytes, store.blobs.takeMentions());
         } else if (slot.isStored) {
-            store.rows().delete(Key.toBytes(space, slot.major, slot.minor));
+            store.rows().writeLent(Key.fill(lentKey, slot.major, slot.minor), null, false);
             cache.remove(slot);
             noteStored(slot, 0, List.of());
         }
@@ -299,13 +316,23 @@ public final class Table<V> {
     }
 
     private void noteStored(Slot<V> slot, int rowBytes, List<Blobs.Blob> blobs) {
+        cachedBytes -= memoryBytes(slot);
         int sizeBytes = rowBytes;
         if (!(blobs.isEmpty() && slot.blobs.isEmpty())) {
             slot.blobs.forEach(store.blobs::unmention);
             slot.blobs = blobs;
             sizeBytes += blobs.stream().mapToInt(Blobs.Blob::sizeBytes).sum();
         }
-        cachedBytes += sizeBytes - slot.sizeBytes;
         slot.sizeBytes = sizeBytes;
+        cachedBytes += memoryBytes(slot);
+    }
+
+    private static int memoryBytes(Slot<?> slot) {
+        return slot.blobs.isEmpty()
+                ? slot.sizeBytes
+                : slot.sizeBytes
+                        - slot.blobs.stream()
+                                .mapToInt(Blobs.Blob::storedApartBytes)
+                                .sum();
     }
 }

@@ -65,6 +65,14 @@ public interface Delivery {
     /** A name that nothing has had before. */
     long fresh(Names.Kind kind);
 
+    /**
+     * Runs an action in the batch in which this turn takes effect, fails or is parked. A turn with large values takes effect in
+     * a later batch than the one that it ran in, or never.
+     */
+    default void whenSaved(Runnable action) {
+        action.run();
+    }
+
     /** One of a kernel's vats. */
     sealed interface Resident {
         long id();

@@ -101,4 +101,10 @@ public final class Errors {
     private static Outcome.Failure unknown(String type, String message) {
         return new Outcome.Failure(Outcome.Certainty.UNKNOWN, type, message, ORIGIN);
     }
+
+    /** Whether a failure says that something was lost with an abandoned kernel. */
+    public static boolean isLoss(Outcome.Failure failure) {
+        return failure.type().equals(outcomeLost().type())
+                || failure.type().equals(stranded().type());
+    }
 }

@@ -1,6 +1,7 @@
 package dev.vatline.kernel.turn;
 
 import dev.vatline.wire.Value;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,11 @@ public interface Programs {
         return null;
     }
 
+    /** The message that has a host add to the audit log, or null if these programs have none. */
+    default @Nullable Value requestToAudit(Delivery host, List<String> entry) {
+        return null;
+    }
+
     /** These programs, with their turns run by {@code turns}. */
     default Programs runningWith(Function<Delivery, Turn> turns) {
         return new Programs() {
@@ -44,6 +50,11 @@ public interface Programs {
             @Override
             public @Nullable Value requestToMove(Delivery vat, int kernel) {
                 return Programs.this.requestToMove(vat, kernel);
+            }
+
+            @Override
+            public @Nullable Value requestToAudit(Delivery host, List<String> entry) {
+                return Programs.this.requestToAudit(host, entry);
             }
         };
     }

@@ -16,28 +16,28 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A message that a vat has saved for one of its objects. */
-final class Continuation {
-    static final int NO_CONNECTION = -1;
+public final class Continuation {
+    public static final int NO_CONNECTION = -1;
 
-    final long object;
-    Value message;
+    public final long object;
+    public Value message;
 
     /** Without repeats. */
-    final long[] promises;
+    public final long[] promises;
 
-    final long deadlineMillis;
+    public final long deadlineMillis;
     final @Nullable Trace trace;
 
     /** Whether it is really a call, kept because it failed and may be retried. */
-    final boolean isCall;
+    public final boolean isCall;
 
     /** How many more of its promises must settle. */
-    long missing;
+    public long missing;
 
-    long sinceMillis;
+    public long sinceMillis;
 
     /** The connection whose cut it waits for, or {@link #NO_CONNECTION}. */
-    int connection = NO_CONNECTION;
+    public int connection = NO_CONNECTION;
 
     /**
      * A kept call's whole chain, if it has more than one message or is for a client. The references in the first have been
@@ -46,7 +46,7 @@ final class Continuation {
     @Nullable
     Steps chain;
 
-    Continuation(
+    public Continuation(
             long object, Value message, long[] promises, long deadlineMillis, @Nullable Trace trace, boolean isCall) {
         this.object = object;
         this.message = message;
@@ -57,19 +57,19 @@ final class Continuation {
     }
 
     /** Keeps the message of a turn that failed. */
-    static Continuation toRetry(long object, Value message, @Nullable Trace trace, boolean isCall) {
+    public static Continuation toRetry(long object, Value message, @Nullable Trace trace, boolean isCall) {
         return new Continuation(object, message, Value.EMPTY.references(), Act.Await.NEVER, trace, isCall);
     }
 
     /** The call that it keeps, which nobody is waiting for. */
-    Call asCall() {
+    public Call asCall() {
         Steps steps = chain != null ? chain : Steps.of(List.of(new Parcel(message, List.of())));
         return new Call(object, Via.NONE, null, Lineage.NONE, steps, Reply.NONE, new Context(trace, null, null));
     }
 
     /** The messages of its chain after the first. */
     @Nullable
-    Steps rest() {
+    public Steps rest() {
         return chain == null ? null : chain.rest();
     }
 
@@ -86,7 +86,7 @@ final class Continuation {
         }
     }
 
-    static Continuation read(Decoder in) {
+    public static Continuation read(Decoder in) {
         Continuation continuation = new Continuation(
                 in.name(), Value.read(in), in.names(), readDeadline(in), in.optional(Trace::read), in.flag());
         continuation.missing = in.number();

@@ -26,7 +26,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Saved messages: continuations, joins, races and timers. Each keeps its object and its references alive. */
-final class Continuations {
+public final class Continuations {
     private final Store store;
     private final Vats vats;
     private final Alarms alarms;
@@ -40,7 +40,7 @@ final class Continuations {
     private final Table<Boolean> dueOnArrival;
     private final Rosters<Entry.Waiter> waiters;
 
-    Continuations(Store store, Vats vats, Alarms alarms, Protocol protocol) {
+    public Continuations(Store store, Vats vats, Alarms alarms, Protocol protocol) {
         this.store = store;
         this.vats = vats;
         this.alarms = alarms;
@@ -56,7 +56,7 @@ final class Continuations {
                 store, Space.WAITERS, Entry.Waiter::continuation, Entry.Waiter::write, Entry.Waiter::read);
     }
 
-    void add(long vat, Act.Await await, @Nullable Trace trace) {
+    public void add(long vat, Act.Await await, @Nullable Trace trace) {
         long[] listed = await.promises();
         long[] promises =
                 listed.length < 2 ? listed : Arrays.stream(listed).distinct().toArray();
@@ -81,7 +81,7 @@ final class Continuations {
         }
     }
 
-    void add(long vat, Act.AwaitCut await, @Nullable Trace trace) {
+    public void add(long vat, Act.AwaitCut await, @Nullable Trace trace) {
         Continuation continuation = new Continuation(
                 await.object(), await.message(), Value.EMPTY.references(), Act.Await.NEVER, trace, false);
         keep(vat, await.id(), continuation);
@@ -94,7 +94,7 @@ final class Continuations {
     }
 
     /** Saves a message. Unless it has a deadline or waits for promises, only a notice will make it run. */
-    void keep(long vat, long id, Continuation continuation) {
+    public void keep(long vat, long id, Continuation continuation) {
         continuation.sinceMillis = store.timeMillis();
         continuations.add(vat, id, continuation);
         exports.hold(continuation.object, 1);
@@ -104,7 +104,7 @@ final class Continuations {
     }
 
     @Nullable
-    Continuation peek(long vat, long id) {
+    public Continuation peek(long vat, long id) {
         return continuations.peek(vat, id);
     }
 
@@ -114,7 +114,7 @@ final class Continuations {
     }
 
     /** Stores or removes a saved message of a vat that does not run here, with its alarm and its wait for a cut. */
-    void putCopy(long vat, long id, byte @Nullable [] row) {
+    public void putCopy(long vat, long id, byte @Nullable [] row) {
         Continuation copy = row == null ? null : Decoder.whole(row, Continuation::read);
         Continuation old = copy == null ? continuations.remove(vat, id) : continuations.put(vat, id, copy);
         if (copy != null && old == null) {
@@ -128,18 +128,18 @@ final class Continuations {
         }
     }
 
-    void replaceChain(long vat, long id, Steps chain) {
+    public void replaceChain(long vat, long id, Steps chain) {
         Objects.requireNonNull(continuations.edit(vat, id)).chain = chain;
     }
 
     /** Keeps the notice of a vat that has yet to arrive. Its source's clock may be behind this one. */
-    void noticeOnArrival(long vat, long id) {
+    public void noticeOnArrival(long vat, long id) {
         if (continuations.peek(vat, id) != null) {
             dueOnArrival.put(vat, id, true);
         }
     }
 
-    void arrive(long vat) {
+    public void arrive(long vat) {
         for (long id : dueOnArrival.minors(vat, 0, Integer.MAX_VALUE)) {
             dueOnArrival.remove(vat, id);
             vats.notice(vat, id);
@@ -147,7 +147,7 @@ final class Continuations {
     }
 
     /** Removes a saved message that will never run, and returns whether there was one. */
-    boolean drop(long vat, long id) {
+    public boolean drop(long vat, long id) {
         Continuation continuation = take(vat, id);
         if (continuation != null) {
             transit.discard(continuation.rest());
@@ -172,7 +172,7 @@ final class Continuations {
 
     /** Removes a saved message, to run it. Its references stay until the end of the step. */
     @Nullable
-    Continuation take(long vat, long id) {
+    public Continuation take(long vat, long id) {
         Continuation continuation = continuations.remove(vat, id);
         if (continuation == null) {
             return null;
@@ -191,7 +191,7 @@ final class Continuations {
     }
 
     /** Tells the first waiter of a settled promise. Returns its id if that was all that it lacked. */
-    long tellWaiter(long vat, Entry entry) {
+    public long tellWaiter(long vat, Entry entry) {
         Entry.Waiter waiter = Objects.requireNonNull(waiters.pop(entry.waiters()));
         Continuation continuation = Objects.requireNonNull(continuations.edit(vat, waiter.continuation()));
         continuation.missing = Math.max(0, continuation.missing - waiter.times());
@@ -199,7 +199,7 @@ final class Continuations {
     }
 
     /** Up to {@code limit} of a vat's saved messages. */
-    long[] ids(long vat, int limit) {
+    public long[] ids(long vat, int limit) {
         return continuations.minors(vat, 0, limit);
     }
 

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the acts of one turn or request, once {@link Rules} has passed them. */
-final class Effects {
+public final class Effects {
     private final Store store;
     private final Vats vats;
     private final Heap heap;
@@ -30,7 +30,7 @@ final class Effects {
     private final Exports exports;
     private final Sending sending;
 
-    Effects(
+    public Effects(
             Store store,
             Vats vats,
             Heap heap,
@@ -54,7 +54,7 @@ final class Effects {
      * @param reply the one that a tail call would take over, or null if there can be none
      * @return whether a tail call has taken it over
      */
-    boolean apply(Actor actor, List<Act> acts, Outcome outcome, @Nullable Reply reply) {
+    public boolean apply(Actor actor, List<Act> acts, Outcome outcome, @Nullable Reply reply) {
         List<Act> messages = new ArrayList<>(acts.size());
         for (Act act : acts) {
             switch (act) {

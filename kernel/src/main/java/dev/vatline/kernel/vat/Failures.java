@@ -30,7 +30,7 @@ public final class Failures {
     private static final int RECENT_KINDS = 256;
 
     /** If the message was kept, it is a continuation of {@code vat} with the failure's id. */
-    record Row(long vat, Unobserved failure) {
+    public record Row(long vat, Unobserved failure) {
         void write(Encoder out) {
             out.name(vat).name(failure.id()).number(failure.timeMillis());
             failure.failure().write(out.text(failure.vatName()).name(failure.object()));
@@ -39,7 +39,7 @@ public final class Failures {
             }
         }
 
-        static Row read(Decoder in) {
+        public static Row read(Decoder in) {
             return new Row(
                     in.name(),
                     new Unobserved(
@@ -65,7 +65,7 @@ public final class Failures {
     /** The ids of recent failures that have no message. A flood of refused sends then only counts up one row. */
     private final Map<Outcome.Failure, Long> recent = new HashMap<>();
 
-    Failures(Store store, Vats vats, MoveTables moves, Continuations continuations, Protocol protocol) {
+    public Failures(Store store, Vats vats, MoveTables moves, Continuations continuations, Protocol protocol) {
         this.store = store;
         this.vats = vats;
         this.moves = moves;
@@ -108,21 +108,21 @@ public final class Failures {
     }
 
     /** While its vat moves, two kernels have its row. */
-    boolean isListed(Row row) {
+    public boolean isListed(Row row) {
         return !moves.isCopy(row.vat);
     }
 
-    boolean has(long id) {
+    public boolean has(long id) {
         return rows.peek(0, id) != null;
     }
 
-    /** Its message went with its vat, if that has ended. */
-    boolean canRetry(Row row) {
+    /** A retry needs the kept message, which is deleted when its vat ends. */
+    public boolean canRetry(Row row) {
         return row.failure.object() != Names.NONE && vats.isOpen(row.vat);
     }
 
     /** Records a failure that cannot be retried. */
-    void record(Outcome.Failure whole) {
+    public void record(Outcome.Failure whole) {
         Outcome.Failure failure = brief(whole);
         Row same = rows.peek(0, recent.getOrDefault(failure, Names.NONE));
         if (same != null) {
@@ -139,7 +139,7 @@ public final class Failures {
     }
 
     /** Records a failed step, and keeps its message. */
-    void record(long vat, Continuation message, Outcome.Failure failure) {
+    public void record(long vat, Continuation message, Outcome.Failure failure) {
         add(keep(vat, message, failure));
     }
 
@@ -148,7 +148,7 @@ public final class Failures {
      * result, and otherwise if the holder lets go without a look. Returns false, having done nothing, if it cannot be kept.
      * A client's grant cannot, since its token may be revoked before the retry.
      */
-    boolean failAndKeep(Vat vat, Call call, Outcome.Failure failure, @Nullable Trace trace) {
+    public boolean failAndKeep(Vat vat, Call call, Outcome.Failure failure, @Nullable Trace trace) {
         Reply reply = replies.stillWanted(call.reply());
         boolean isWanted = !reply.equals(Reply.NONE);
         if (vat.isEnding || call.context().grant() != null || (isWanted && !canWaitForHolder(call, reply))) {
@@ -173,41 +173,37 @@ public final class Failures {
     }
 
     /** Lists the call that was kept for a promise, and returns false if there is none. */
-    boolean recordUndone(long promise) {
+    public boolean recordUndone(long promise) {
         Row row = undone.remove(promise, 0);
         if (row != null) {
-            settleUndone(row, true);
+            settleUndone(new MoveFrame.Undone(row.vat, row.failure.id(), store.encode(row, Row::write)));
         }
         return row != null;
     }
 
-    void dropUndone(long promise) {
+    public void dropUndone(long promise) {
         Row row = undone.remove(promise, 0);
         if (row != null) {
-            settleUndone(row, false);
+            settleUndone(new MoveFrame.Undone(row.vat, row.failure.id(), null));
         }
     }
 
-    void settleUndone(MoveFrame.Undone undoneCall) {
-        settleUndone(Decoder.whole(undoneCall.row(), Row::read), undoneCall.isListed());
+    /** Lists or drops an undone call. The call has moved with its vat, so the order may have to be sent there. */
+    public void settleUndone(MoveFrame.Undone undoneCall) {
+        byte[] row = undoneCall.row();
+        if (!protocol.homes.isHere(undoneCall.vat())) {
+            protocol.handover.sendAfter(undoneCall.vat(), undoneCall);
+        } else if (row != null) {
+            add(Decoder.whole(row, Row::read));
+        } else {
+            continuations.drop(undoneCall.vat(), undoneCall.call());
+        }
     }
 
     /** A failure with its texts cut to a size that is cheap to store and to list. */
     static Outcome.Failure brief(Outcome.Failure failure) {
         return new Outcome.Failure(
                 failure.certainty(), brief(failure.type()), brief(failure.message()), brief(failure.origin()));
-    }
-
-    /** The row stays with the result's place, and the call goes wherever its vat does. */
-    private void settleUndone(Row row, boolean isListed) {
-        if (!protocol.homes.isHere(row.vat)) {
-            protocol.handover.sendAfter(
-                    row.vat, new MoveFrame.Undone(row.vat, store.encode(row, Row::write), isListed));
-        } else if (isListed) {
-            add(row);
-        } else {
-            continuations.drop(row.vat, row.failure.id());
-        }
     }
 
     /** A resolver must be dropped now, since the holder may be waiting for its promise instead of for the result. */

@@ -7,6 +7,7 @@ import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.store.Key;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
@@ -22,7 +23,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Objects' saved fields and rows. What they mention stays in their vat's c-list. */
-final class Heap {
+public final class Heap {
     private static final int PREFIX_BYTES = 1 + Long.BYTES;
     private static final byte[] NO_KEY = {};
     private static final int STEP_ROWS = 128;
@@ -37,7 +38,7 @@ final class Heap {
     /** The keys of the rows that vats have changed since the last seal, while they are being copied. */
     private final Map<Long, List<byte[]>> changedRows = new HashMap<>();
 
-    Heap(Store store, Settings settings, MoveTables moves, CLists clists, Exports exports) {
+    public Heap(Store store, Settings settings, MoveTables moves, CLists clists, Exports exports) {
         recent = new RecentRows(settings.rowsInMemory());
         this.store = store;
         this.moves = moves;
@@ -47,7 +48,7 @@ final class Heap {
     }
 
     @Nullable
-    Value state(long vat, long object) {
+    public Value state(long vat, long object) {
         return states.peek(vat, object);
     }
 
@@ -56,26 +57,26 @@ final class Heap {
         return states.cached(vat, object);
     }
 
-    void save(long vat, long object, Value state) {
+    public void save(long vat, long object, Value state) {
         store.noteBytes(state.sizeBytes());
         clists.replace(vat, object, states.put(vat, object, state), state);
     }
 
-    void removeState(long vat, long object) {
+    public void removeState(long vat, long object) {
         clists.replace(vat, object, states.remove(vat, object), null);
     }
 
     /** Up to {@code limit} of the objects that a vat has, from {@code first} up. */
-    long[] objects(long vat, long first, int limit) {
+    public long[] objects(long vat, long first, int limit) {
         return states.minors(vat, first, limit);
     }
 
     @Nullable
-    Value row(long owner, byte[] key) {
+    public Value row(long owner, byte[] key) {
         return row(key(owner, key));
     }
 
-    List<Delivery.SavedRow> rows(long owner, byte[] from, byte[] to, int limit, boolean descending) {
+    public List<Delivery.SavedRow> rows(long owner, byte[] from, byte[] to, int limit, boolean descending) {
         return scan(key(owner, from), key(owner, to), limit, descending);
     }
 
@@ -95,7 +96,7 @@ final class Heap {
     }
 
     /** Saves a row, or deletes it if {@code row} is null. */
-    void put(long vat, long owner, byte[] key, @Nullable Value row) {
+    public void put(long vat, long owner, byte[] key, @Nullable Value row) {
         byte[] whole = key(owner, key);
         boolean isFetched = exports.rowHistory(owner).needsOldRow(row) || store.savedSizes.needsOldRow(vat, whole);
         Value old = isFetched ? row(whole) : null;
@@ -125,7 +126,7 @@ final class Heap {
     }
 
     /** Counts a few more of the rows that were saved before there were counters, if any are left. */
-    void countMore() {
+    public void countMore() {
         store.savedSizes.countMore(owner -> {
             Export export = exports.find(owner);
             return export == null ? owner : export.vat();
@@ -133,9 +134,13 @@ final class Heap {
     }
 
     /** Stores or deletes a row of a vat that does not run here. What it mentions has been counted where it does. */
-    void putCopy(long vat, byte[] whole, byte @Nullable [] bytes) {
-        store.savedSizes.objectRowChanged(
-                vat, whole, row(whole), bytes == null ? null : Decoder.whole(bytes, Value::read));
+    public void putCopy(long vat, byte[] whole, byte @Nullable [] bytes) {
+        if (store.savedSizes.needsOldRow(vat, whole)) {
+            store.savedSizes.objectRowChanged(
+                    vat, whole, row(whole), bytes == null ? null : Decoder.whole(bytes, Value::read));
+        } else {
+            store.savedSizes.objectRowChangedUnread(vat);
+        }
         recent.put(whole, null);
         if (bytes == null) {
             store.rowsToChange().delete(whole);
@@ -145,7 +150,7 @@ final class Heap {
     }
 
     /** Each key once. */
-    List<byte[]> takeChangedRows(long vat) {
+    public List<byte[]> takeChangedRows(long vat) {
         List<byte[]> keys = changedRows.remove(vat);
         return keys == null
                 ? List.of()
@@ -156,14 +161,14 @@ final class Heap {
                         .toList();
     }
 
-    /** Up to {@code limit} whole keys of an owner's rows, after one such key or from the first if that is empty. */
-    List<byte[]> rowKeys(long owner, byte[] lastKey, int limit) {
+    /** Up to {@code limit} of an owner's stored rows, after a whole key or from the first if that is empty. Past {@code valueBytes}, values are empty. */
+    public List<Rows.Row> storedRows(long owner, byte[] lastKey, int limit, long valueBytes) {
         byte[] from = lastKey.length == 0 ? key(owner, NO_KEY) : Arrays.copyOf(lastKey, lastKey.length + 1);
-        return store.rows().keys(from, key(owner + 1, NO_KEY), limit);
+        return store.rows().scan(from, key(owner + 1, NO_KEY), limit, false, valueBytes);
     }
 
     /** Deletes some of an owner's rows, and returns whether there may be more. */
-    boolean removeRows(long vat, long owner) {
+    public boolean removeRows(long vat, long owner) {
         List<byte[]> keys = store.rows().keys(key(owner, NO_KEY), key(owner + 1, NO_KEY), STEP_ROWS);
         for (byte[] key : keys) {
             put(vat, owner, Arrays.copyOfRange(key, PREFIX_BYTES, key.length), null);
@@ -196,10 +201,6 @@ final class Heap {
     }
 
     private static byte[] key(long owner, byte[] key) {
-        return ByteBuffer.allocate(PREFIX_BYTES + key.length)
-                .put(Space.OBJECT_ROWS.code())
-                .putLong(owner)
-                .put(key)
-                .array();
+        return Key.toBytes(Space.OBJECT_ROWS, owner, key);
     }
 }

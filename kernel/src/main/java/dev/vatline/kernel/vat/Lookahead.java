@@ -28,7 +28,7 @@ public final class Lookahead {
     @SuppressWarnings("UnusedVariable")
     private long sizes;
 
-    Lookahead(Vats vats, Heap heap, Continuations continuations, CLists clists) {
+    public Lookahead(Vats vats, Heap heap, Continuations continuations, CLists clists) {
         this.vats = vats;
         this.heap = heap;
         this.continuations = continuations;

@@ -4,9 +4,9 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 
 /** A move, as its target stores it. */
-final class MoveIn {
+public final class MoveIn {
     /** Stored by position. */
-    enum Phase {
+    public enum Phase {
         RECEIVING,
         /** The source has given up, and the copy is being deleted. */
         DISCARDING,
@@ -16,25 +16,25 @@ final class MoveIn {
         RELEASING
     }
 
-    final long vat;
-    final long id;
-    final int source;
-    Phase phase = Phase.RECEIVING;
-    RowWalk walk = new RowWalk();
-    long receivedBytes;
+    public final long vat;
+    public final long id;
+    public final int source;
+    public Phase phase = Phase.RECEIVING;
+    public RowWalk walk = new RowWalk();
+    public long receivedBytes;
 
     /** This lags while the kernel has no room for heavy work, which slows the source. */
-    long confirmedBytes;
+    public long confirmedBytes;
 
-    long objects;
+    public long objects;
 
-    MoveIn(long vat, long id, int source) {
+    public MoveIn(long vat, long id, int source) {
         this.vat = vat;
         this.id = id;
         this.source = source;
     }
 
-    boolean isCopy() {
+    public boolean isCopy() {
         return phase == Phase.RECEIVING || phase == Phase.DISCARDING;
     }
 

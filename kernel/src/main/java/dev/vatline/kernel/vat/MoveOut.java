@@ -3,14 +3,14 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.VatMove;
-import dev.vatline.kernel.link.Fence;
-import dev.vatline.kernel.link.Position;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Position;
 
 /** A move, as its source stores it. */
-final class MoveOut {
+public final class MoveOut {
     /** Stored by position. Up to {@link #COPYING} the move can be given up, and the vat is unharmed. */
-    enum Phase {
-        /** For the vat's last move to settle, or for the target to be ready. */
+    public enum Phase {
+        /** It waits for the vat's last move to settle, or for the target to be ready. */
         WAITING,
         OFFERED,
         /** The vat runs. Its rows go to the target by the page, and again whenever they change. */
@@ -19,36 +19,39 @@ final class MoveOut {
         STOPPED,
         /** The target has the vat. Its rows here are being deleted. */
         CLEARING,
-        /** For the birth kernel to record the new home, and for the frames that the vat sent from here to pass. */
+        /** It waits for the birth kernel to record the new home, and for the frames that the vat sent from here to pass. */
         SETTLING
     }
 
-    final long vat;
+    public final long vat;
     final String name;
-    final long id;
-    final int target;
+    public final long id;
+    public final int target;
 
     /** Resolves when the vat runs at the target and its birth kernel knows. */
-    final long promise;
+    public final long promise;
 
-    Phase phase = Phase.WAITING;
-    RowWalk walk = new RowWalk();
+    public Phase phase = Phase.WAITING;
+    public RowWalk walk = new RowWalk();
 
     /** The position of its last frame to the target. */
-    long last = Position.NONE;
+    public long last = Position.NONE;
 
-    long sentBytes;
-    long confirmedBytes;
+    public long sentBytes;
+    public long confirmedBytes;
 
     /** What had been sent when the walk through its saved rows ended. */
-    long walkedBytes;
+    public long walkedBytes;
 
-    boolean isRecorded;
+    public boolean isRecorded;
 
     /** For each link, as a position with the receiver in place of the sender: the last frame before the cut. */
-    long[] unpassed = Fence.NONE;
+    public long[] unpassed = Fence.NONE;
 
-    MoveOut(long vat, String name, long id, int target, long promise) {
+    /** Its first objects, whose new home is published once it runs there. */
+    public long[] objects = {};
+
+    public MoveOut(long vat, String name, long id, int target, long promise) {
         this.vat = vat;
         this.name = name;
         this.id = id;
@@ -56,7 +59,7 @@ final class MoveOut {
         this.promise = promise;
     }
 
-    boolean canBeGivenUp() {
+    public boolean canBeGivenUp() {
         return phase == Phase.WAITING || phase == Phase.OFFERED || phase == Phase.COPYING;
     }
 
@@ -64,15 +67,11 @@ final class MoveOut {
         return phase == Phase.CLEARING || phase == Phase.SETTLING;
     }
 
-    boolean hasWalked() {
-        return walk.space == VatRows.SAVED.size();
-    }
-
-    VatMove describe(int source) {
+    public VatMove describe(int source) {
         return new VatMove(vat, name, source, target, confirmedBytes, isCut());
     }
 
-    void enter(Phase next) {
+    public void enter(Phase next) {
         phase = next;
         walk = new RowWalk();
     }
@@ -81,10 +80,10 @@ final class MoveOut {
         walk.write(
                 out.name(vat).text(name).name(id).number(target).name(promise).choice(phase));
         out.name(last).number(sentBytes).number(confirmedBytes).number(walkedBytes);
-        out.flag(isRecorded).names(unpassed);
+        out.flag(isRecorded).names(unpassed).names(objects);
     }
 
-    static MoveOut read(Decoder in) {
+    public static MoveOut read(Decoder in) {
         MoveOut move = new MoveOut(in.name(), in.text(), in.name(), in.count(), in.name());
         move.phase = in.choice(Phase.values());
         move.walk = RowWalk.read(in);
@@ -94,6 +93,7 @@ final class MoveOut {
         move.walkedBytes = in.number();
         move.isRecorded = in.flag();
         move.unpassed = in.names();
+        move.objects = in.names();
         return move;
     }
 }

@@ -14,8 +14,8 @@ import java.util.Set;
 /** The moves that this kernel is the source or the target of, and what they mean for the rest of it. */
 public final class MoveTables {
     /** The moves in one direction, by vat. There are few, so their keys stay in memory. */
-    static final class ByVat<V> {
-        final Table<V> table;
+    public static final class ByVat<V> {
+        public final Table<V> table;
         private final Set<Long> vats = new LinkedHashSet<>();
 
         private ByVat(Table<V> table) {
@@ -23,36 +23,36 @@ public final class MoveTables {
             table.allKeys().stream().map(Key::major).forEach(vats::add);
         }
 
-        void add(long vat, V move) {
+        public void add(long vat, V move) {
             vats.add(vat);
             table.add(vat, 0, move);
         }
 
-        void remove(long vat) {
+        public void remove(long vat) {
             vats.remove(vat);
             table.remove(vat, 0);
         }
 
-        boolean has(long vat) {
+        public boolean has(long vat) {
             return table.peek(vat, 0) != null;
         }
 
-        V edit(long vat) {
+        public V edit(long vat) {
             return Objects.requireNonNull(table.edit(vat, 0));
         }
 
         /** To read. */
-        List<V> all() {
+        public List<V> all() {
             return vats.stream()
                     .map(vat -> Objects.requireNonNull(table.peek(vat, 0)))
                     .toList();
         }
     }
 
-    final ByVat<MoveOut> leaving;
-    final ByVat<MoveIn> arriving;
+    public final ByVat<MoveOut> leaving;
+    public final ByVat<MoveIn> arriving;
 
-    MoveTables(Store store) {
+    public MoveTables(Store store) {
         leaving = new ByVat<>(store.table(Space.LEAVING_VATS, MoveOut::write, MoveOut::read));
         arriving = new ByVat<>(store.table(Space.ARRIVING_VATS, MoveIn::write, MoveIn::read));
     }
@@ -68,22 +68,22 @@ public final class MoveTables {
         return found.contains(true);
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return leaving.table.size() == 0 && arriving.table.size() == 0;
     }
 
     /** Whether changes to a vat's rows must go to its target. */
-    boolean isBeingCopied(long vat) {
+    public boolean isBeingCopied(long vat) {
         MoveOut move = leaving.table.peek(vat, 0);
         return move != null && (move.phase == MoveOut.Phase.COPYING || move.phase == MoveOut.Phase.STOPPED);
     }
 
-    boolean isStopped(long vat) {
+    public boolean isStopped(long vat) {
         MoveOut move = leaving.table.peek(vat, 0);
         return move != null && move.phase == MoveOut.Phase.STOPPED;
     }
 
-    boolean isAwaited(long vat) {
+    public boolean isAwaited(long vat) {
         MoveIn move = arriving.table.peek(vat, 0);
         return move != null && move.phase == MoveIn.Phase.RECEIVING;
     }

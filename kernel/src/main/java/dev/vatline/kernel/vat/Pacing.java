@@ -22,21 +22,25 @@ import org.jspecify.annotations.Nullable;
  * Slows the objects that send past their connections' windows. Such an object's calls and continuations wait in queues of its
  * own until its debt is paid, and the rest of its vat goes on.
  */
-final class Pacing {
+public final class Pacing {
 
     /** An object that is in debt, or has work left from when it was. It always has one alarm or one notice to come. */
-    static final class Pace {
-        Debt debt = new Debt();
-        Span calls = new Span();
-        Span continuations = new Span();
+    public static final class Pace {
+        public Debt debt = new Debt();
+        public Span calls = new Span();
+        public Span continuations = new Span();
 
         /** The continuations before this index go before the next call. */
-        long continuationsFirst;
+        public long continuationsFirst;
 
         long alarmMillis;
 
         /** Whether a continuation has added to the debt. Until one does, they need not wait. */
         boolean slowsContinuations;
+
+        boolean isEmpty() {
+            return calls.isEmpty() && continuations.isEmpty();
+        }
 
         void write(Encoder out) {
             debt.write(out);
@@ -45,7 +49,7 @@ final class Pacing {
             out.number(continuationsFirst).number(alarmMillis).flag(slowsContinuations);
         }
 
-        static Pace read(Decoder in) {
+        public static Pace read(Decoder in) {
             Pace pace = new Pace();
             pace.debt = Debt.read(in);
             pace.calls = Span.read(in);
@@ -57,8 +61,8 @@ final class Pacing {
         }
     }
 
-    final Queues<Call> calls;
-    final Queues<Long> continuations;
+    public final Queues<Call> calls;
+    public final Queues<Long> continuations;
 
     private final Store store;
     private final Vats vats;
@@ -66,7 +70,7 @@ final class Pacing {
     private final Protocol protocol;
     private final Table<Pace> paces;
 
-    Pacing(Store store, Vats vats, Alarms alarms, Protocol protocol) {
+    public Pacing(Store store, Vats vats, Alarms alarms, Protocol protocol) {
         this.store = store;
         this.vats = vats;
         this.alarms = alarms;
@@ -77,7 +81,7 @@ final class Pacing {
     }
 
     /** Puts off a vat's slice. Its mail waits, and does not wake it sooner. */
-    void postpone(Vat vat, long millis) {
+    public void postpone(Vat vat, long millis) {
         alarms.set(
                 store.timeMillis() + millis,
                 new Alarms.Alarm(Alarms.Kind.VAT, vat.id, store.fresh(Names.Kind.RECORD), 0));
@@ -113,18 +117,19 @@ final class Pacing {
     }
 
     /** Keeps a call if its object is being paced, and returns whether it did. */
-    boolean holdsBack(long vat, Call call) {
+    public boolean holdsBack(long vat, Call call) {
         Pace pace = paces.edit(vat, call.target());
-        if (pace != null) {
-            pace.continuationsFirst = pace.calls.isEmpty() ? pace.continuations.tail() : pace.continuationsFirst;
-            calls.push(call.target(), pace.calls, call);
+        if (pace == null || isClear(pace)) {
+            return false;
         }
-        return pace != null;
+        pace.continuationsFirst = pace.calls.isEmpty() ? pace.continuations.tail() : pace.continuationsFirst;
+        calls.push(call.target(), pace.calls, call);
+        return true;
     }
 
-    boolean holdsBack(long vat, long object, long continuation) {
+    public boolean holdsBack(long vat, long object, long continuation) {
         Pace pace = paces.peek(vat, object);
-        if (pace == null || !pace.slowsContinuations) {
+        if (pace == null || !pace.slowsContinuations || isClear(pace)) {
             return false;
         }
         continuations.push(object, Objects.requireNonNull(paces.edit(vat, object)).continuations, continuation);
@@ -133,10 +138,11 @@ final class Pacing {
 
     /** Acts on an object's notice. Returns its pace if it can take one turn now, and then another notice follows. */
     @Nullable
-    Pace review(long vat, long object) {
+    public Pace review(long vat, long object) {
         Pace pace = Objects.requireNonNull(paces.edit(vat, object));
         long waitMillis = protocol.connections.payOff(vat, pace.debt);
-        if (waitMillis == 0 && !(pace.calls.isEmpty() && pace.continuations.isEmpty())) {
+        if (protocol.connections.isSmall(pace.debt) && !pace.isEmpty()) {
+            vats.noteMoving(pace.calls.length());
             return pace;
         }
         if (pace.debt.isPaid()) {
@@ -149,14 +155,14 @@ final class Pacing {
     }
 
     /** Turns a paced object's alarm into its notice, which can go along with its vat. */
-    void ringNow(long vat, long object) {
+    public void ringNow(long vat, long object) {
         if (alarms.cancel(Objects.requireNonNull(paces.peek(vat, object)).alarmMillis, object)) {
             vats.notice(vat, object);
         }
     }
 
     /** Removes one thing that waits in an ended vat, and returns false if there was none. */
-    boolean dismantle(long vat) {
+    public boolean dismantle(long vat) {
         long[] objects = paces.minors(vat, 0, 1);
         for (long object : objects) {
             Pace pace = Objects.requireNonNull(paces.edit(vat, object));
@@ -169,6 +175,10 @@ final class Pacing {
             }
         }
         return objects.length > 0;
+    }
+
+    private boolean isClear(Pace pace) {
+        return pace.isEmpty() && protocol.connections.isSmall(pace.debt);
     }
 
     private void remove(long vat, long object, Pace pace) {

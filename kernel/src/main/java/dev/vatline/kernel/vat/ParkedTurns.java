@@ -27,7 +27,7 @@ public final class ParkedTurns {
     }
 
     /** One parked turn. */
-    static final class Row {
+    public static final class Row {
         final long vat;
         final long object;
         final boolean isCall;
@@ -52,7 +52,7 @@ public final class ParkedTurns {
             out.name(resolver).number(attempts).choice(decision);
         }
 
-        static Row read(Decoder in) {
+        public static Row read(Decoder in) {
             Row row = new Row(in.name(), in.name(), in.flag(), in.number(), Outcome.readFailure(in));
             row.resolver = in.name();
             row.attempts = in.number();
@@ -66,7 +66,7 @@ public final class ParkedTurns {
     private final Store store;
     private final Vats vats;
 
-    ParkedTurns(Store store, Vats vats) {
+    public ParkedTurns(Store store, Vats vats) {
         this.store = store;
         this.vats = vats;
         rows = store.table(Space.PARKED_TURNS, Row::write, Row::read);
@@ -94,7 +94,7 @@ public final class ParkedTurns {
     }
 
     /** Does a bounded part of {@link #retryAll}, and posts the rest. */
-    void retrySome(Mail.RetryParked mail) {
+    public void retrySome(Mail.RetryParked mail) {
         long[] ids = rows.minors(0, mail.fromId(), STEP_TURNS);
         for (long id : ids) {
             Row row = rows.peek(0, id);
@@ -111,7 +111,8 @@ public final class ParkedTurns {
 
     /** Notes an attempt that did not get through. */
     void park(long id, long vat, long object, boolean isCall, Turn attempt) {
-        Outcome.Failure why = Failures.brief((Outcome.Failure) attempt.outcome());
+        Outcome.Failure whole = (Outcome.Failure) attempt.outcome();
+        Outcome.Failure why = Failures.brief(whole).withDetails(whole.details());
         Row row = rows.editOrAdd(0, id, () -> new Row(vat, object, isCall, store.timeMillis(), why));
         row.failure = why;
         row.resolver = attempt.resolver();

@@ -23,7 +23,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts each call and step of a program, unless it must follow a parked turn. Then it waits in its object's stall.
+ * Starts each call and step of a program, unless it must follow a parked or {@linkplain HeldTurns held} turn. Then it waits in its object's stall.
  *
  * <p>An object with a parked turn takes no other. One more thing waits, to keep "resolution first": Ann's step awaits
  * {@code p} and is stalled, and {@code p} resolves to Bob in the same vat. A call that comes to Bob through {@code p} must
@@ -32,22 +32,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Parking {
     /** What waits for one object. It keeps the object alive. */
-    static final class Stall {
+    public static final class Stall {
         /** The parked turn, which is at the head of one of the queues, or {@link Names#NONE}. */
-        long parked;
+        public long parked;
 
         /** Whether the first call has had a turn. The vat has then adopted the references in its first message. */
-        boolean isCallTried;
+        public boolean isCallTried;
 
-        Span calls = new Span();
-        Span steps = new Span();
+        public Span calls = new Span();
+        public Span steps = new Span();
 
         void write(Encoder out) {
             calls.write(out.name(parked).flag(isCallTried));
             steps.write(out);
         }
 
-        static Stall read(Decoder in) {
+        public static Stall read(Decoder in) {
             Stall stall = new Stall();
             stall.parked = in.name();
             stall.isCallTried = in.flag();
@@ -58,24 +58,25 @@ public final class Parking {
     }
 
     /** A continuation that is ready, with the promises that it awaited. It may be cancelled while it waits. */
-    record StalledStep(long id, long[] promises) {
+    public record StalledStep(long id, long[] promises) {
         void write(Encoder out) {
             out.name(id).names(promises);
         }
 
-        static StalledStep read(Decoder in) {
+        public static StalledStep read(Decoder in) {
             return new StalledStep(in.name(), in.names());
         }
     }
 
     public final ParkedTurns parkedTurns;
-    final Queues<Call> calls;
+    public final Queues<Call> calls;
 
     private final Store store;
     private final Vats vats;
     private final Continuations continuations;
     private final Pacing pacing;
     private final Turns turns;
+    private final HeldTurns heldTurns;
     private final Protocol protocol;
     private final Table<Stall> stalls;
     private final Table<Call> stalledCalls;
@@ -84,12 +85,13 @@ public final class Parking {
     /** By vat and promise: how many stalled steps awaited it. */
     private final Table<Long> awaited;
 
-    Parking(
+    public Parking(
             Store store,
             Vats vats,
             Continuations continuations,
             Pacing pacing,
             Turns turns,
+            HeldTurns heldTurns,
             ParkedTurns parkedTurns,
             Protocol protocol) {
         this.store = store;
@@ -97,6 +99,7 @@ public final class Parking {
         this.continuations = continuations;
         this.pacing = pacing;
         this.turns = turns;
+        this.heldTurns = heldTurns;
         this.parkedTurns = parkedTurns;
         this.protocol = protocol;
         stalls = store.table(Space.STALLS, Stall::write, Stall::read);
@@ -113,25 +116,25 @@ public final class Parking {
                 .toList();
     }
 
-    ParkedTurn describe(long id, ParkedTurns.Row row) {
+    public ParkedTurn describe(long id, ParkedTurns.Row row) {
         Stall stall = stalls.peek(row.vat, row.object);
         long waiting = stall == null ? 0 : Math.max(0, stall.calls.length() + stall.steps.length() - 1);
         return new ParkedTurn(
                 id, row.timeMillis, vats.nameOf(row.vat), row.object, row.isCall, row.failure, row.attempts, waiting);
     }
 
-    Stall stallOf(long vat, long object) {
+    public Stall stallOf(long vat, long object) {
         return Objects.requireNonNull(stalls.peek(vat, object));
     }
 
     /** The promises that a stalled call came through, if it is still there. */
-    long[] via(long object, long index) {
+    public long[] via(long object, long index) {
         Call call = stalledCalls.peek(object, index);
         return call == null ? Via.NONE : call.via();
     }
 
     /** Delivers a call to one of a program's objects, now or later. */
-    void deliver(Vat vat, Call call) {
+    public void deliver(Vat vat, Call call) {
         if (stalls.peek(vat.id, call.target()) != null || followsStalledStep(vat, call)) {
             calls.push(call.target(), stall(vat, call.target()).calls, call);
             return;
@@ -146,7 +149,7 @@ public final class Parking {
     }
 
     /** Runs a continuation that is ready, now or later. */
-    void resume(Vat vat, long id, Continuation step) {
+    public void resume(Vat vat, long id, Continuation step) {
         Stall stall = stalls.edit(vat.id, step.object);
         if (stall != null) {
             pushStep(vat, stall, id, step);
@@ -168,7 +171,7 @@ public final class Parking {
      * Acts on a {@link Mail.Resume}, and returns false if nothing more can go yet. The mail stays at the head of the inbox
      * until then, since what it lets out is older than all the rest.
      */
-    boolean drain(Vat vat, long object) {
+    public boolean drain(Vat vat, long object) {
         Stall stall = stalls.edit(vat.id, object);
         if (stall == null || pacing.isPaced(vat.id, object)) {
             return false;
@@ -197,15 +200,43 @@ public final class Parking {
         return true;
     }
 
+    /** Lets a vat's held turn take effect, and returns false if it is still being written. */
+    public boolean finishHeld(Vat vat) {
+        HeldTurn held = heldTurns.written(vat.id);
+        if (held == null) {
+            return false;
+        }
+        heldTurns.remove(vat.id);
+        long object = held.actor.object();
+        Stall stall = Objects.requireNonNull(stalls.edit(vat.id, object));
+        ParkedTurns.Row parked = parkedTurns.rows.peek(0, stall.parked);
+        if ((parked != null && parked.decision == ParkedTurns.Decision.FAIL) || !held.approve()) {
+            return true;
+        }
+        if (held.isContinuation) {
+            long id = steps.get(object, stall.steps.head()).id;
+            turns.apply(vat, held.actor, id, Objects.requireNonNull(continuations.peek(vat.id, id)), held.turn);
+            popStep(vat, object, stall);
+        } else {
+            turns.apply(vat, held.actor, calls.get(object, stall.calls.head()), held.turn);
+            popCall(vat, object, stall);
+        }
+        unpark(stall);
+        if (stall.calls.isEmpty() && stall.steps.isEmpty()) {
+            remove(vat, object);
+        }
+        return true;
+    }
+
     /** Has an object's stall looked at again, if it has one. This must follow the end of its pacing. */
-    void wake(Vat vat, long object) {
+    public void wake(Vat vat, long object) {
         if (stalls.peek(vat.id, object) != null && !pacing.isPaced(vat.id, object) && !vat.isEnding) {
             vats.post(vat.id, new Mail.Resume(object));
         }
     }
 
     /** Removes one thing that waits in an ended vat, and returns false if there was none. */
-    boolean dismantle(Vat vat) {
+    public boolean dismantle(Vat vat) {
         long[] objects = stalls.minors(vat.id, 0, 1);
         for (long object : objects) {
             Stall stall = Objects.requireNonNull(stalls.edit(vat.id, object));
@@ -274,8 +305,13 @@ public final class Parking {
     }
 
     private void park(Vat vat, Stall stall, long id, long object, boolean isCall, Turn attempt) {
-        stall.parked = id;
-        parkedTurns.park(id, vat.id, object, isCall, attempt);
+        if (attempt.isParked()) {
+            stall.parked = id;
+            parkedTurns.park(id, vat.id, object, isCall, attempt);
+        } else {
+            // The turn is held. If it is forgotten, this has it run again.
+            wake(vat, object);
+        }
     }
 
     private void unpark(Stall stall) {

@@ -3,18 +3,18 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 
-/** How far a walk through some spaces of a vat's rows has got. See {@link VatRows#walk}. */
-final class RowWalk {
-    static final byte[] NO_KEY = {};
+/** How far a walk through some spaces of a vat's rows has got. See {@code VatRows.walk}. */
+public final class RowWalk {
+    public static final byte[] NO_KEY = {};
 
     /** An index into the list of spaces. */
-    int space;
+    public int space;
 
     /** The object, entry or other row of the vat's that is next, or whose rows are being visited. */
-    long parent;
+    public long parent;
 
     /** The last of that parent's rows to have been visited. */
-    byte[] lastKey = NO_KEY;
+    public byte[] lastKey = NO_KEY;
 
     void write(Encoder out) {
         out.number(space).number(parent).bytes(lastKey);

@@ -14,9 +14,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the acts of one turn or request, before any is applied. This is what confines a vat to its c-list. */
-final class Rules {
+public final class Rules {
     /** What depends on who acts. */
-    interface Rights {
+    public interface Rights {
         /** Whether a name was set aside for this turn or request to make. */
         boolean isFresh(long name);
 
@@ -48,7 +48,8 @@ final class Rules {
     }
 
     /** The first rule that the acts or the outcome break, or null. */
-    static Outcome.@Nullable Failure check(Caps caps, Actor actor, Rights rights, List<Act> acts, Outcome outcome) {
+    public static Outcome.@Nullable Failure check(
+            Caps caps, Actor actor, Rights rights, List<Act> acts, Outcome outcome) {
         Rules rules = new Rules(caps, actor, rights);
         rules.limit("the number of sends and saves", acts.size(), Limits.TURN_ACTS);
         for (int i = 0; i < acts.size() && rules.breach == null; i++) {

@@ -26,30 +26,31 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a program's turns: one message to one object, and then all of its effects or none. */
-final class Turns {
+public final class Turns {
     private final Store store;
     private final Caps caps;
     private final Programs programs;
     private final Heap heap;
     private final Effects effects;
+    private final HeldTurns heldTurns;
     private final Failures failures;
     private final Pacing pacing;
     private final MoveTables moves;
     private final Continuations continuations;
     private final Protocol protocol;
     private final VatMeters meters;
-    Observer observer = Observer.NONE;
+    public Observer observer = Observer.NONE;
 
-    @Nullable
-    Residents residents;
+    public ResidentList residents = (afterId, limit) -> List.of();
 
-    Turns(
+    public Turns(
             Store store,
             Caps caps,
             Programs programs,
             Heap heap,
             Continuations continuations,
             Effects effects,
+            HeldTurns heldTurns,
             Failures failures,
             Pacing pacing,
             MoveTables moves,
@@ -60,6 +61,7 @@ final class Turns {
         this.programs = programs;
         this.heap = heap;
         this.effects = effects;
+        this.heldTurns = heldTurns;
         this.failures = failures;
         this.pacing = pacing;
         this.moves = moves;
@@ -69,24 +71,28 @@ final class Turns {
     }
 
     /** Whether the vat's code is in memory, so that its turns would not hold up the others. */
-    boolean isReady(Vat vat) {
+    public boolean isReady(Vat vat) {
         return vat.program.isEmpty() || programs.isReady(outsideTurn(vat));
     }
 
     @Nullable
-    Value requestToMove(Vat vat, int kernel) {
+    public Value requestToMove(Vat vat, int kernel) {
         return programs.requestToMove(outsideTurn(vat), kernel);
     }
 
+    public @Nullable Value requestToAudit(Vat systemVat, List<String> entry) {
+        return programs.requestToAudit(outsideTurn(systemVat), entry);
+    }
+
     /** Settles the promises that a call has come through, and returns whether their waiters must now go first. */
-    boolean tellsFirst(Vat vat, Call call) {
+    public boolean tellsFirst(Vat vat, Call call) {
         long noticesBefore = vat.notices.tail();
         protocol.shortening.settleVia(vat.id, call);
         return vat.notices.tail() > noticesBefore;
     }
 
     /** Gives a vat the references in a call's first message. */
-    void admit(Vat vat, Call call) {
+    public void admit(Vat vat, Call call) {
         protocol.adoption.adopt(vat.id, call.steps().first().copies());
         // The call may have come through a promise that it carries itself.
         protocol.shortening.settleVia(vat.id, call);
@@ -96,7 +102,7 @@ final class Turns {
         return new View(vat, Actor.ofTurn(vat.id, Names.NONE, null, null), Value.EMPTY, false, null);
     }
 
-    /** Delivers the first message of an admitted call. If that must be parked, returns its turn, and nothing has changed. */
+    /** Delivers the first message of an admitted call. If that must be parked or held, returns its turn, and nothing has changed. */
     @Nullable
     Turn deliver(Vat vat, Call call) {
         byte[] grant = Names.isHost(call.target()) ? call.context().grant() : null;
@@ -105,27 +111,39 @@ final class Turns {
                 call.context().trace(), call.via(), watcher == null ? Names.NONE : watcher.ticket());
         Actor actor = actor(vat, call, trace);
         meters.called();
-        Turn turn = new View(vat, actor, call.steps().first().value(), false, grant).run();
-        if (turn.isParked()) {
+        View view = new View(vat, actor, call.steps().first().value(), false, grant);
+        Turn turn = view.run();
+        if (view.waits(turn, false)) {
             return turn;
         }
-        finish(vat, actor, call, turn);
-        pacing.charge(actor, false);
+        apply(vat, actor, call, turn);
         return null;
     }
 
-    /** Runs a continuation and removes it. If it must be parked, returns its turn, and nothing has changed. */
+    /** Gives effect to a call's turn. */
+    void apply(Vat vat, Actor actor, Call call, Turn turn) {
+        finish(vat, actor, call, turn);
+        pacing.charge(actor, false);
+    }
+
+    /** Runs a continuation and removes it. If it must be parked or held, returns its turn, and nothing has changed. */
     @Nullable
     Turn resume(Vat vat, long id, Continuation continuation) {
         Trace trace = observer.turnStarted(continuation.trace, continuation.promises, Names.NONE);
         Actor actor = Actor.ofTurn(vat.id, continuation.object, trace, null);
-        Turn turn = new View(vat, actor, continuation.message, !continuation.isCall, null).run();
-        if (turn.isParked()) {
+        View view = new View(vat, actor, continuation.message, !continuation.isCall, null);
+        Turn turn = view.run();
+        if (view.waits(turn, true)) {
             return turn;
         }
+        apply(vat, actor, id, continuation, turn);
+        return null;
+    }
+
+    /** Gives effect to a continuation's turn. */
+    void apply(Vat vat, Actor actor, long id, Continuation continuation, Turn turn) {
         finish(vat, actor, id, continuation, turn);
         pacing.charge(actor, true);
-        return null;
     }
 
     /** Ends an admitted call as if its turn had failed. */
@@ -185,17 +203,18 @@ final class Turns {
     private final class View implements Delivery, Rules.Rights {
         private final Vat vat;
         private final Actor actor;
-        private final Value message;
+        private Value message;
         private final boolean isContinuation;
         private final byte @Nullable [] grant;
         private final long firstSerial = store.nextSerial();
         private final List<Long> seenFailures = new ArrayList<>();
         private Set<Long> listedRoots = Set.of();
+        private Runnable whenSaved = () -> {};
 
         View(Vat vat, Actor actor, Value message, boolean isContinuation, byte @Nullable [] grant) {
             this.vat = vat;
             this.actor = actor;
-            this.message = message;
+            this.message = load(message);
             this.isContinuation = isContinuation;
             this.grant = grant;
         }
@@ -217,6 +236,39 @@ final class Turns {
                 observer.turnParked(this, why);
             }
             return new Turn(List.of(), outcome, isParked, turn.resolver());
+        }
+
+        /** Whether the turn is parked, or must be held. A host's turn reads too much of its kernel to wait. */
+        boolean waits(Turn turn, boolean isSavedMessage) {
+            if (!HeldTurn.isNeeded(turn, store.partBytes()) || Names.isHost(object())) {
+                whenSaved.run();
+                return turn.isParked();
+            }
+            message = Value.EMPTY;
+            heldTurns.add(new HeldTurn(store, actor, isSavedMessage, turn, this::approve));
+            return true;
+        }
+
+        private boolean approve(Turn held) {
+            boolean isStillLawful = Rules.check(caps, actor, this, held.acts(), held.outcome()) == null;
+            if (isStillLawful) {
+                whenSaved.run();
+            }
+            return isStillLawful;
+        }
+
+        private Value load(Value value) {
+            store.noteBytes(value.isInMemory() ? 0 : value.sizeBytes());
+            return value.inMemory();
+        }
+
+        @Override
+        public void whenSaved(Runnable action) {
+            Runnable earlier = whenSaved;
+            whenSaved = () -> {
+                earlier.run();
+                action.run();
+            };
         }
 
         @Override
@@ -266,7 +318,8 @@ final class Turns {
 
         @Override
         public @Nullable Value state() {
-            return heap.state(vat.id, object());
+            Value state = heap.state(vat.id, object());
+            return state == null ? null : load(state);
         }
 
         @Override
@@ -290,7 +343,10 @@ final class Turns {
             if (entry != null && entry.isUnseenFailure()) {
                 seenFailures.add(promise);
             }
-            return entry == null ? null : entry.outcome();
+            Outcome outcome = entry == null ? null : entry.outcome();
+            return outcome instanceof Outcome.Data(Value value) && !value.isInMemory()
+                    ? new Outcome.Data(load(value))
+                    : outcome;
         }
 
         @Override
@@ -300,8 +356,7 @@ final class Turns {
 
         @Override
         public List<Resident> residents(long afterId, int limit) {
-            List<Resident> page =
-                    residents == null || !Names.isHost(object()) ? List.of() : residents.after(afterId, limit);
+            List<Resident> page = Names.isHost(object()) ? residents.after(afterId, limit) : List.of();
             listedRoots = page.stream()
                     .flatMap(it -> it instanceof Resident.Named named ? Stream.of(named.root()) : Stream.empty())
                     .collect(Collectors.toSet());

@@ -5,27 +5,27 @@ import dev.vatline.base.Encoder;
 import dev.vatline.kernel.store.Span;
 
 /** A vat's own row. A client's session is a vat whose turns run outside the cluster. */
-final class Vat {
-    final long id;
-    final String name;
-    final String program;
-    final boolean isSession;
+public final class Vat {
+    public final long id;
+    public final String name;
+    public final String program;
+    public final boolean isSession;
 
-    Span inbox = new Span();
-    Span notices = new Span();
+    public Span inbox = new Span();
+    public Span notices = new Span();
 
     /** The notices before this index go before the next mail. Later ones wait for it, so they cannot starve it. */
-    long noticesFirst;
+    public long noticesFirst;
 
     /** The answers in its inbox, and their size. */
     long answers;
 
-    long answerBytes;
+    public long answerBytes;
 
-    boolean isScheduled;
-    boolean isEnding;
+    public boolean isScheduled;
+    public boolean isEnding;
 
-    Vat(long id, String name, String program, boolean isSession) {
+    public Vat(long id, String name, String program, boolean isSession) {
         this.id = id;
         this.name = name;
         this.program = program;
@@ -43,7 +43,7 @@ final class Vat {
                 .flag(isEnding);
     }
 
-    static Vat read(Decoder in) {
+    public static Vat read(Decoder in) {
         Vat vat = new Vat(in.name(), in.text(), in.text(), in.flag());
         vat.inbox = Span.read(in);
         vat.notices = Span.read(in);

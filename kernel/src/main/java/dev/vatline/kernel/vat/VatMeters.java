@@ -1,6 +1,7 @@
 package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
+import dev.vatline.kernel.BusyShare;
 import dev.vatline.kernel.VatLoad;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,8 +35,9 @@ public final class VatMeters {
     private long nowMillis;
     private long unchargedCalls;
     private long totalNanos;
+    private long totalSteps;
 
-    VatMeters(Vats vats) {
+    public VatMeters(Vats vats) {
         this.vats = vats;
     }
 
@@ -52,7 +54,7 @@ public final class VatMeters {
     }
 
     /** Charges a vat for the slice that it has just had, and for the calls in it. */
-    public void charge(long vat, long nanos) {
+    public void charge(long vat, int steps, long nanos) {
         Meter meter = present.size() < MOST_VATS ? present.computeIfAbsent(vat, _ -> new Meter()) : present.get(vat);
         if (meter != null) {
             meter.calls += unchargedCalls;
@@ -60,13 +62,16 @@ public final class VatMeters {
         }
         unchargedCalls = 0;
         totalNanos += nanos;
+        totalSteps += steps;
     }
 
-    /** What all vats have been charged since the last call. */
-    public long takeNanos() {
-        long nanos = totalNanos;
+    /** Ends a period, in which the kernel worked for {@code workNanos} in all. */
+    public BusyShare takeShare(long workNanos, double periodNanos) {
+        BusyShare share =
+                new BusyShare(workNanos / periodNanos, totalNanos / periodNanos, 1e9 * totalSteps / periodNanos);
         totalNanos = 0;
-        return nanos;
+        totalSteps = 0;
+        return share;
     }
 
     /** The vats and sessions that took the most time, and of equal ones those with the most calls. */
@@ -89,7 +94,7 @@ public final class VatMeters {
         unchargedCalls++;
     }
 
-    VatLoad of(long vat, String name) {
+    public VatLoad of(long vat, String name) {
         Meter first = earlier.getOrDefault(vat, IDLE);
         Meter second = present.getOrDefault(vat, IDLE);
         return new VatLoad(

@@ -2,7 +2,6 @@ package dev.vatline.kernel.vat;
 
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
-import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Steps;
 import dev.vatline.kernel.order.Mail;
@@ -23,7 +22,7 @@ import java.util.function.ObjIntConsumer;
 public final class VatTally {
     private VatTally() {}
 
-    public static void read(int kernel, Rows rows, Tally tally) {
+    public static void read(Rows rows, Tally tally) {
         Space.VATS.forEach(rows, (key, in) -> {
             if (Vat.read(in).isEnding) {
                 tally.ending(key.major());
@@ -37,7 +36,7 @@ public final class VatTally {
                         tally.mention(key.major(), key.minor(), Value.read(in).references()));
         Space.OBJECT_ROWS.forEach(rows, (key, in) -> {
             long owner = key.major();
-            long vat = tally.vatOf(owner, Names.isHost(owner) ? Names.systemVat(kernel) : owner);
+            long vat = tally.vatOf(owner, Names.isHost(owner) ? Names.systemVat(Names.maker(owner)) : owner);
             tally.mention(vat, owner, Value.read(in).references());
         });
         Space.CONTINUATIONS.forEach(rows, (key, in) -> {
@@ -46,7 +45,19 @@ public final class VatTally {
             tally.mention(key.major(), Names.NONE, continuation.message.references());
             tally.mention(key.major(), Names.NONE, continuation.promises);
             tally.carry(continuation.rest());
+            if (continuation.isCall) {
+                tally.keptCall(key.major(), key.minor());
+            }
         });
+        for (Space space : List.of(Space.FAILURES, Space.UNDONE_CALLS)) {
+            space.forEach(
+                    rows, (_, in) -> tally.named(Failures.Row.read(in).failure().id()));
+        }
+        for (Space space : List.of(Space.NOTICES, Space.PACED_CONTINUATIONS)) {
+            space.forEach(rows, (_, in) -> tally.named(in.name()));
+        }
+        Space.STALLED_STEPS.forEach(
+                rows, (_, in) -> tally.named(Parking.StalledStep.read(in).id()));
         readStalls(rows, tally);
         Space.OPEN_CALLS.forEach(rows, (key, in) -> {
             Call call = Call.readFields(in);
@@ -59,13 +70,13 @@ public final class VatTally {
             switch (Mail.read(in)) {
                 case Mail.Delivery(Call call) -> carry(call, tally);
                 case Mail.Told told -> tally.told(key.major(), told);
-                case Mail.Unheld _, Mail.Resume _, Mail.RetryParked _ -> {}
+                case Mail.Unheld _, Mail.Resume _, Mail.RetryParked _, Mail.Due _ -> {}
             }
         });
     }
 
     /** What is wrong with the counters of what vats have saved. Their kernel must have been {@linkplain #read read}. */
-    public static List<String> checkSizes(int kernel, Rows rows, Tally tally) {
+    public static List<String> checkSizes(Rows rows, Tally tally) {
         Map<Long, long[]> excess = new TreeMap<>();
         ObjIntConsumer<Long> count = (vat, column) -> excess.computeIfAbsent(vat, _ -> new long[4])[column]++;
         Space.STATES.forEach(rows, (key, _) -> count.accept(key.major(), 0));
@@ -73,7 +84,7 @@ public final class VatTally {
         Space.CONTINUATIONS.forEach(rows, (key, _) -> count.accept(key.major(), 2));
         Space.OBJECT_ROWS.forEach(rows, (key, _) -> count.accept(tally.vatOf(key.major(), key.major()), 3));
         Space.SAVED_SIZES.forEach(rows, (key, in) -> {
-            Fact.Sizes sizes = SavedSizes.describe(key.major(), in, true);
+            SavedSizes.Totals sizes = SavedSizes.describe(in, true);
             long[] found = excess.computeIfAbsent(key.major(), _ -> new long[4]);
             found[0] -= sizes.objects();
             found[1] -= sizes.references();
@@ -81,7 +92,7 @@ public final class VatTally {
             found[3] -= sizes.isEstimate() ? found[3] : sizes.tableRows();
         });
         return excess.entrySet().stream()
-                .filter(vat -> SavedSizes.isListed(kernel, vat.getKey()))
+                .filter(vat -> SavedSizes.isListed(vat.getKey()))
                 .filter(vat -> Arrays.stream(vat.getValue()).anyMatch(more -> more != 0))
                 .map(vat -> Names.show(vat.getKey())
                         + " has more objects, references, continuations and rows than it has counted: "

@@ -3,6 +3,7 @@ package dev.vatline.kernel.vat;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.flow.Grants;
 import dev.vatline.kernel.flow.Window;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.order.Mail;
@@ -13,18 +14,19 @@ import dev.vatline.kernel.store.Queues;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import dev.vatline.wire.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** The vats of this kernel, and what waits for each of them. */
-final class Vats implements Mailboxes {
+public final class Vats implements Mailboxes {
 
-    final Queues<Mail> inboxes;
+    public final Queues<Mail> inboxes;
 
     /** Each notice is a promise that has settled, a continuation that is ready, or a paced object to look at. */
-    final Queues<Long> notices;
+    public final Queues<Long> notices;
 
     /** What waits for paced objects, by object. */
     final Queues<Call> pacedCalls;
@@ -41,7 +43,10 @@ final class Vats implements Mailboxes {
 
     private long runnableMail;
 
-    Vats(Store store, Settings settings, Agenda agenda) {
+    /** The longest queue of a paced object that has moved in the present slice. */
+    private long movingCalls;
+
+    public Vats(Store store, Settings settings, Agenda agenda) {
         cachedRows = settings.rowsInMemory();
         this.agenda = agenda;
         vats = store.table(Space.VATS, Vat::write, Vat::read);
@@ -50,45 +55,44 @@ final class Vats implements Mailboxes {
         allPacedCalls = store.table(Space.PACED_CALLS, Call::writeFields, Call::readFields);
         pacedCalls = new Queues<>(allPacedCalls);
         notices = new Queues<>(store.table(Space.NOTICES, (name, out) -> out.name(name), Decoder::name));
-        long system = Names.systemVat(store.kernel());
-        if (vats.peek(system, 0) == null) {
-            add(new Vat(system, "", "", false));
+        if (store.isNew()) {
+            add(new Vat(Names.systemVat(store.kernel()), "", "", false));
         }
     }
 
-    Vat add(Vat vat) {
+    public Vat add(Vat vat) {
         return vats.add(vat.id, 0, vat);
     }
 
-    Vat edit(long id) {
+    public Vat edit(long id) {
         return Objects.requireNonNull(vats.edit(id, 0));
     }
 
     /** Up to {@code limit} of the vats with higher ids, in order. */
-    List<Vat> after(long id, int limit) {
+    public List<Vat> after(long id, int limit) {
         return vats.keys(new Key(id + 1, 0), new Key(Long.MAX_VALUE, 0), limit).stream()
                 .map(key -> Objects.requireNonNull(vats.peek(key.major(), 0)))
                 .toList();
     }
 
     /** A task or an alarm may outlast its vat's stay here. */
-    boolean has(long id) {
+    public boolean has(long id) {
         return vats.peek(id, 0) != null;
     }
 
-    void remove(long id) {
+    public void remove(long id) {
         vats.remove(id, 0);
     }
 
     /** Starts to end a vat. It takes no more turns. */
-    void end(long id) {
+    public void end(long id) {
         if (isOpen(id)) {
             edit(id).isEnding = true;
             wake(edit(id));
         }
     }
 
-    Mail takeMail(Vat vat) {
+    public Mail takeMail(Vat vat) {
         Mail mail = inboxes.pop(vat.id, vat.inbox);
         countAnswer(vat, mail, -1);
         return mail;
@@ -126,15 +130,28 @@ final class Vats implements Mailboxes {
         }
     }
 
+    /** Notes that a paced object takes a turn. What waits for it then counts as its vat's mail. */
+    void noteMoving(long calls) {
+        movingCalls = Math.max(movingCalls, calls);
+    }
+
+    /** Says that no vat here will take another turn. */
+    public void forgetBacklogs() {
+        backlogs.clear();
+        runnableMail = 0;
+    }
+
     /** Follows each slice of a vat. */
-    void noteBacklog(Vat vat, boolean hasMore) {
+    public void noteBacklog(Vat vat, boolean hasMore) {
+        long backlog = hasMore ? Grants.workOf(vat.inbox.length() + movingCalls) : 0;
+        movingCalls = 0;
         if (hasMore || !backlogs.isEmpty()) {
-            Long before = hasMore ? backlogs.put(vat.id, vat.inbox.length()) : backlogs.remove(vat.id);
-            runnableMail += (hasMore ? vat.inbox.length() : 0) - (before == null ? 0 : before);
+            Long before = hasMore ? backlogs.put(vat.id, backlog) : backlogs.remove(vat.id);
+            runnableMail += backlog - (before == null ? 0 : before);
         }
     }
 
-    void wake(Vat vat) {
+    public void wake(Vat vat) {
         if (!vat.isScheduled) {
             vat.isScheduled = true;
             agenda.add(Agenda.Kind.VAT, vat.id);
@@ -173,5 +190,11 @@ final class Vats implements Mailboxes {
     public String nameOf(long id) {
         Vat vat = vats.peek(id, 0);
         return vat == null ? "" : vat.name;
+    }
+
+    /** Sends a kernel's own message to its host. Nobody hears the answer. */
+    public void tellHost(int kernel, Value message) {
+        Continuation call = Continuation.toRetry(Names.host(kernel), message, null, true);
+        post(Names.systemVat(kernel), new Mail.Delivery(call.asCall()));
     }
 }

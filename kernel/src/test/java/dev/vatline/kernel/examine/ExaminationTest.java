@@ -22,7 +22,7 @@ class ExaminationTest {
     private static final long[] NO_NAMES = {};
 
     private final MemoryRows rows = new MemoryRows();
-    private final Store store = new Store(0, rows, 0, Settings.DEFAULT.blobBytes());
+    private final Store store = new Store(0, rows, 0, Settings.DEFAULT.blobBytes(), Settings.DEFAULT.chunkBytes());
     private final List<List<Fact>> factsOfRows = new ArrayList<>();
 
     @Test

@@ -17,7 +17,7 @@ import java.util.Set;
 public final class Leftovers {
     /** These have at most one row for each kernel or link. */
     private static final Set<Space> LASTING =
-            EnumSet.of(Space.HEADER, Space.LINKS, Space.ARRIVALS, Space.ENTRY_COUNTS, Space.VATS);
+            EnumSet.of(Space.HEADER, Space.LINKS, Space.ARRIVALS, Space.ENTRY_COUNTS, Space.VATS, Space.LAST_BREAK);
 
     private Leftovers() {}
 

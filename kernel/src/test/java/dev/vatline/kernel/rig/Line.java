@@ -6,6 +6,7 @@ import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.Principal;
 import dev.vatline.wire.session.ToClient;
+import dev.vatline.wire.session.ToClientReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -107,13 +108,13 @@ public final class Line {
 
     private void send(List<FromClient> messages) {
         long on = connection;
-        byte[] packet = FromClient.encode(messages);
-        rig.clock.after(delayMillis, () -> machine.receiveFromClient(on, packet));
+        List<byte[]> packets = FromClient.encode(messages, rig.settings.chunkBytes());
+        rig.clock.after(delayMillis, () -> packets.forEach(packet -> machine.receiveFromClient(on, packet)));
     }
 
-    private void read(byte[] packet) {
+    private void read(List<ToClient> messages) {
         long seenBefore = eventsSeen;
-        for (ToClient message : ToClient.decode(packet)) {
+        for (ToClient message : messages) {
             switch (message) {
                 case ToClient.Attached(long saved) -> {
                     attached = true;
@@ -148,13 +149,14 @@ public final class Line {
     }
 
     private final class Connection implements Machine.Peer {
+        private final ToClientReader reader = new ToClientReader();
         private boolean open = true;
 
         @Override
         public void receive(byte[] packet) {
             rig.clock.after(delayMillis, () -> {
                 if (open && !over) {
-                    read(packet);
+                    read(reader.read(packet));
                 }
             });
         }

@@ -34,6 +34,7 @@ public final class Machine {
     private long lastCommitMillis;
     private long connectionCount;
     private long commits;
+    private boolean isCrawling;
 
     Machine(Rig rig, int id, Settings settings, Rig.Cast cast) {
         this.rig = rig;
@@ -58,6 +59,11 @@ public final class Machine {
 
     public long commits() {
         return commits;
+    }
+
+    /** From now on it does one piece of work in each millisecond, and commits after each. */
+    public void crawl() {
+        isCrawling = true;
     }
 
     /** Does something to the kernel, if it is up, and lets it work afterwards. */
@@ -135,11 +141,11 @@ public final class Machine {
     private void step() {
         kernel.setTime(rig.clock.wallMillis(), rig.clock.steadyMillis());
         boolean small = rig.has(Weather.SMALL_BUDGETS);
-        boolean more = kernel.work(small ? rig.dice.nextInt(1, 5) : 1000);
-        if (kernel.shouldSeal()) {
+        boolean more = kernel.work(isCrawling ? 1 : small ? rig.dice.nextInt(1, 5) : 1000);
+        if (isCrawling || kernel.shouldSeal()) {
             seal();
         }
-        long dueMillis = more ? (small ? rig.dice.nextInt(3) : 0) : kernel.millisUntilDue();
+        long dueMillis = more ? (isCrawling ? 1 : small ? rig.dice.nextInt(3) : 0) : kernel.millisUntilDue();
         if (dueMillis != Long.MAX_VALUE) {
             wakeAfter(dueMillis);
         }

@@ -36,7 +36,7 @@ final class VatTurn extends ActingVoice {
         VatTurn turn = new VatTurn(journal, delivery);
         try {
             Result result = Actor.run(turn.new Part(Wording.ref(delivery.object())), Wording.data(delivery.message()));
-            machine.onCommit(() -> journal.add(vat, timeMillis, turn.events));
+            delivery.whenSaved(() -> machine.onCommit(() -> journal.add(vat, timeMillis, turn.events)));
             return new Turn(turn.acts, Wording.outcome(result));
         } catch (Actor.Tantrum tantrum) {
             if (delivery.isContinuation() && rig.has(Weather.BUGS)) {

@@ -109,7 +109,7 @@ class BlobsTest {
     }
 
     private void open(int cachedRows) {
-        store = new Store(0, rows, cachedRows, large.length);
+        store = new Store(0, rows, cachedRows, large.length, 4);
         inboxes = table(Space.INBOXES);
         events = table(Space.EVENTS);
     }

@@ -176,7 +176,7 @@ class StoreTest {
     void theRowsOfAnotherKernelOrFormatAreRefused() {
         store.noteChange();
         store.flush();
-        assertThatThrownBy(() -> new Store(4, rows, 1, 1)).hasMessageContaining("belong to kernel 3");
+        assertThatThrownBy(() -> new Store(4, rows, 1, 1, 1)).hasMessageContaining("belong to kernel 3");
 
         rows.put(new byte[] {Space.HEADER.code()}, new byte[] {Store.VERSION + 1});
         assertThatThrownBy(() -> open(1)).hasMessageContaining("is stored in format");
@@ -258,7 +258,7 @@ class StoreTest {
     }
 
     private void open(int cachedRows) {
-        store = new Store(KERNEL, rows, cachedRows, 1);
+        store = new Store(KERNEL, rows, cachedRows, 1, 1);
         table = store.table(
                 Space.STATES,
                 (numbers, out) -> out.list(Arrays.stream(numbers).boxed().toList(), (number, to) -> to.number(number)),

@@ -1,6 +1,6 @@
 package dev.vatline.log.feed;
 
-import dev.vatline.log.file.Scope;
+import dev.vatline.log.file.DiskScope;
 import dev.vatline.log.raft.Message.SnapshotPart;
 import dev.vatline.log.raft.Message.SnapshotProgress;
 import dev.vatline.log.raft.Peers;
@@ -36,12 +36,12 @@ public final class SnapshotReceiver {
         boolean install(long generation, Mark mark);
     }
 
-    private final Scope scope;
+    private final DiskScope scope;
     private final Peers peers;
     private final Destination destination;
     private @Nullable Transfer transfer;
 
-    public SnapshotReceiver(Scope scope, Peers peers, Destination destination) {
+    public SnapshotReceiver(DiskScope scope, Peers peers, Destination destination) {
         this.scope = scope;
         this.peers = peers;
         this.destination = destination;

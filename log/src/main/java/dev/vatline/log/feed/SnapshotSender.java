@@ -20,7 +20,7 @@ final class SnapshotSender {
     private static final int RESEND_TICKS = 2;
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private final Feed.Source source;
+    private final FollowerFeed.Source source;
     private final int member;
     private final int epoch;
     private final long index;
@@ -36,7 +36,7 @@ final class SnapshotSender {
     private boolean isReading;
     private boolean isClosed;
 
-    SnapshotSender(Feed.Source source, int member, int epoch) {
+    SnapshotSender(FollowerFeed.Source source, int member, int epoch) {
         this.source = source;
         this.member = member;
         this.epoch = epoch;

@@ -1,10 +1,11 @@
 package dev.vatline.log.file;
 
-import dev.vatline.log.raft.Entry;
+import dev.vatline.base.Encoder;
 import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.LogEntry;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Pledge;
-import dev.vatline.log.raft.Position;
 import dev.vatline.platform.disk.Disk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class LogFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogFiles.class);
 
-    private final Scope scope;
+    private final DiskScope scope;
     private final Disk folder;
     private final int group;
     private final Log log;
@@ -35,7 +36,7 @@ public final class LogFiles {
     private String damage = "";
 
     /** Files of which none has been read. {@link #adopt} would replace them all. */
-    public LogFiles(Scope scope, Disk folder, int group, Position base, Members members) {
+    public LogFiles(DiskScope scope, Disk folder, int group, LogPosition base, Members members) {
         this.scope = scope;
         this.folder = folder;
         this.group = group;
@@ -44,7 +45,7 @@ public final class LogFiles {
     }
 
     /** Writes an empty log that follows the checkpoint of the same generation. */
-    public static void begin(Disk folder, int group, long generation, Position base, long salt) {
+    public static void begin(Disk folder, int group, long generation, LogPosition base, long salt) {
         Segment.Header header = new Segment.Header(group, salt, 0, base.index(), new Pledge(base.term(), -1, false));
         Segment.create(folder, new Name(generation, 1), header).close();
     }
@@ -142,7 +143,7 @@ public final class LogFiles {
             kept.getLast().settle();
         }
         if (!pledge.equals(newPledge)) {
-            kept.getLast().append(new Segment.Write(newPledge, commitIndex(), List.of()));
+            kept.getLast().append(new Segment.Write(newPledge, commitIndex(), List.of()), new Encoder());
             pledge = newPledge;
         }
         Receipt current = Receipt.of(kept.getLast());
@@ -224,7 +225,7 @@ public final class LogFiles {
     private void replay(Segment.Write write) {
         pledge = write.pledge();
         commitIndex = Math.max(commitIndex, write.commitIndex());
-        for (Entry entry : write.entries()) {
+        for (LogEntry entry : write.entries()) {
             highestIndex = Math.max(highestIndex, entry.index());
             if (entry.index() <= log.base().index()) {
                 followsBase = entry.position().equals(log.base());

@@ -1,8 +1,9 @@
 package dev.vatline.log.file;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.log.LogTuning;
-import dev.vatline.log.raft.Entry;
 import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Persistence;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.platform.disk.Disk;
@@ -20,6 +21,11 @@ import java.util.random.RandomGenerator;
 public final class LogWriter implements Persistence {
     private static final int WRITE_BYTES = 2 << 20;
     private static final int BRIEF_WRITE_BYTES = 4 << 10;
+    private static final int KEPT_FRAME_BYTES = 256 << 10;
+
+    /** More than a frame has before its first entry. */
+    private static final int FRAME_START_BYTES = 64;
+
     private static final int CACHED_ENTRIES = 1024;
     private static final int WAITERS = 64;
 
@@ -32,7 +38,7 @@ public final class LogWriter implements Persistence {
 
     private record Waiter(long index, Runnable task) {}
 
-    private final Scope scope;
+    private final DiskScope scope;
     private final Disk folder;
     private final Disk.File receiptFile;
     private final Log log;
@@ -41,9 +47,10 @@ public final class LogWriter implements Persistence {
     private final Runnable onSynced;
     private final ArrayDeque<Segment> segments;
     private final ArrayDeque<Segment> spares = new ArrayDeque<>();
-    private final ArrayDeque<Entry> unwritten = new ArrayDeque<>();
-    private final ArrayDeque<Entry> cached = new ArrayDeque<>();
+    private final ArrayDeque<LogEntry> unwritten = new ArrayDeque<>();
+    private final ArrayDeque<LogEntry> cached = new ArrayDeque<>();
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final Encoder spareFrame = new Encoder();
     private Pledge pledge;
     private boolean isPledgeSynced = true;
     private long commitIndex;
@@ -64,7 +71,7 @@ public final class LogWriter implements Persistence {
     private boolean isSealed;
 
     /** Takes over files that have been adopted. */
-    public LogWriter(Scope scope, LogFiles files, LogTuning tuning, RandomGenerator random, Runnable onSynced) {
+    public LogWriter(DiskScope scope, LogFiles files, LogTuning tuning, RandomGenerator random, Runnable onSynced) {
         this.scope = scope;
         this.folder = files.folder();
         this.receiptFile = files.receiptFile();
@@ -131,7 +138,7 @@ public final class LogWriter implements Persistence {
 
     /** Adds an entry in place of any at its index or after. Nothing is written until {@link #flush}. */
     @Override
-    public void append(Entry entry) {
+    public void append(LogEntry entry) {
         if (entry.index() <= commitIndex) {
             throw new IllegalStateException("entry " + entry.index() + " is committed, and cannot be replaced");
         }
@@ -250,11 +257,11 @@ public final class LogWriter implements Persistence {
     }
 
     private void write(boolean isSeal) {
-        List<Entry> entries = new ArrayList<>();
+        List<LogEntry> entries = new ArrayList<>();
         int bytes = 0;
         while (bytes < WRITE_BYTES && !unwritten.isEmpty()) {
             entries.add(unwritten.remove());
-            bytes += Entry.OVERHEAD_BYTES + entries.getLast().length();
+            bytes += LogEntry.OVERHEAD_BYTES + entries.getLast().length();
         }
 
         Supplier<Segment> target = nextTarget();
@@ -263,6 +270,7 @@ public final class LogWriter implements Persistence {
         // It covers this write's own entries, if the group has committed them already.
         long recordedIndex = Math.max(commitIndex, Math.min(groupCommitIndex, writingIndex));
         Segment.Write write = new Segment.Write(pledge, recordedIndex, entries);
+        Encoder frame = bytes < KEPT_FRAME_BYTES ? spareFrame : new Encoder(bytes + FRAME_START_BYTES);
         writeStartNanos = scope.nowNanos();
         isWriting = true;
         // A replica with peers must go on with its heartbeats while its disk stalls.
@@ -273,7 +281,7 @@ public final class LogWriter implements Persistence {
                 isBrief,
                 () -> {
                     Segment segment = target.get();
-                    segment.append(write);
+                    segment.append(write, frame);
                     if (needsReceipt) {
                         writeReceipt(segment, isSeal);
                     }
@@ -329,8 +337,8 @@ public final class LogWriter implements Persistence {
     }
 
     /** A payload stays in the heap until it has been sent and applied, unless too many are waiting for that. */
-    private void cache(List<Entry> entries) {
-        for (Entry entry : entries) {
+    private void cache(List<LogEntry> entries) {
+        for (LogEntry entry : entries) {
             cached.add(entry);
             cachedBytes += entry.length();
         }
@@ -340,7 +348,7 @@ public final class LogWriter implements Persistence {
     }
 
     private void evictOldest() {
-        Entry oldest = cached.remove();
+        LogEntry oldest = cached.remove();
         cachedBytes -= oldest.length();
         oldest.evict();
     }

@@ -28,7 +28,7 @@ record Receipt(Name segment, long bytes) {
         }
         try (Disk.File file = folder.open(FILE)) {
             ByteBuffer in = ByteBuffer.wrap(file.read(0, BYTES));
-            return in.limit() == BYTES && in.getInt(CHECKSUM_AT) == Frames.checksum(in.array(), 0, CHECKSUM_AT)
+            return in.limit() == BYTES && in.getInt(CHECKSUM_AT) == LogFrames.checksum(in.array(), 0, CHECKSUM_AT)
                     ? new Receipt(new Name(in.getLong(), in.getLong()), in.getLong())
                     : null;
         } catch (UnreadableException e) {
@@ -43,6 +43,6 @@ record Receipt(Name segment, long bytes) {
     byte[] encode() {
         ByteBuffer out = ByteBuffer.allocate(BYTES);
         out.putLong(segment.generation()).putLong(segment.number()).putLong(bytes);
-        return out.putInt(Frames.checksum(out.array(), 0, CHECKSUM_AT)).array();
+        return out.putInt(LogFrames.checksum(out.array(), 0, CHECKSUM_AT)).array();
     }
 }

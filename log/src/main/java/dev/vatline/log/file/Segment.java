@@ -2,7 +2,7 @@ package dev.vatline.log.file;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Pledge;
 import dev.vatline.platform.disk.Disk;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One file of a log: a header frame, then one frame for each sync. A frame is written only after the one before it has
  * been synced, so only the last can be torn.
  */
-final class Segment implements Entry.Home, AutoCloseable {
+final class Segment implements LogEntry.Home, AutoCloseable {
     /** No frame's body is longer. */
     static final int FRAME_BYTES = 16 << 20;
 
@@ -39,14 +39,14 @@ final class Segment implements Entry.Home, AutoCloseable {
      */
     record Header(int group, long salt, long previousBytes, long highestIndex, Pledge pledge) {
         byte[] encode() {
-            Encoder out = Frames.start().text(MAGIC).number(VERSION).number(group);
+            Encoder out = LogFrames.start().text(MAGIC).number(VERSION).number(group);
             out.number(salt).number(previousBytes).number(highestIndex);
-            return Frames.finish(pledge.encode(out), 0, 0);
+            return LogFrames.finish(pledge.encode(out), 0, 0).finish();
         }
     }
 
     /** What one sync made durable. An entry replaces any earlier one at its index, and all after that. */
-    record Write(Pledge pledge, long commitIndex, List<Entry> entries) {}
+    record Write(Pledge pledge, long commitIndex, List<LogEntry> entries) {}
 
     /** What follows a segment's last whole frame. */
     enum Ending {
@@ -94,7 +94,7 @@ final class Segment implements Entry.Home, AutoCloseable {
     static @Nullable Segment open(Disk folder, Name name, int group) {
         Decoder in;
         try (Disk.File file = folder.open(name.toString())) {
-            in = new Frames(file).bodyAt(0, 0);
+            in = new LogFrames(file).bodyAt(0, 0);
         }
         if (in == null) {
             return null;
@@ -122,9 +122,9 @@ final class Segment implements Entry.Home, AutoCloseable {
 
     /** Reads the frames up to the first that is not whole. */
     Ending replay(Consumer<Write> reader) {
-        Frames frames = new Frames(file);
+        LogFrames frames = new LogFrames(file);
         for (Decoder in = frames.bodyAt(header.salt, end); in != null; in = frames.bodyAt(header.salt, end)) {
-            long next = end + Frames.HEADER_BYTES + in.remaining();
+            long next = end + LogFrames.HEADER_BYTES + in.remaining();
             reader.accept(decode(in, next));
             lastFrameOffset = end;
             end = next;
@@ -150,22 +150,22 @@ final class Segment implements Entry.Home, AutoCloseable {
     /** Saves all of its file that can be read, under another name. */
     void copyTo(Disk folder, String copyName) {
         try (Disk.File copy = folder.open(copyName)) {
-            new Frames(file).copyTo(copy);
+            new LogFrames(file).copyTo(copy);
             copy.sync();
         }
     }
 
-    void append(Write write) {
-        Encoder out = write.pledge.encode(Frames.start()).number(write.commitIndex);
-        for (Entry entry : write.entries) {
-            entry.encode(out.number(entry.index()));
+    /** @param spare where the frame is put together */
+    void append(Write write, Encoder spare) {
+        Encoder out = write.pledge.encode(LogFrames.start(spare)).number(write.commitIndex);
+        for (LogEntry entry : write.entries) {
+            entry.encodeHead(out.number(entry.index())).number(entry.length()).raw(entry.payload(), 0, entry.length());
             place(entry, (int) end + out.size() - entry.length());
         }
-        byte[] frame = Frames.finish(out, header.salt, end);
-        file.write(end, frame, frame.length);
-        long newEnd = end + frame.length;
+        file.write(end, LogFrames.finish(out, header.salt, end).buffer(), out.size());
+        long newEnd = end + out.size();
         end = newEnd;
-        if (end > filledBytes && frame.length < ZEROS.length / 8) {
+        if (end > filledBytes && out.size() < ZEROS.length / 8) {
             int zeros = (int) Math.min(end, ZEROS.length);
             file.write(end, ZEROS, zeros);
             filledBytes = end + zeros;
@@ -177,7 +177,7 @@ final class Segment implements Entry.Home, AutoCloseable {
     @Override
     public byte[] read(int offset, int length, int checksum) {
         byte[] payload = file.read(offset, length);
-        if (payload.length != length || Frames.checksum(payload, 0, length) != checksum) {
+        if (payload.length != length || LogFrames.checksum(payload, 0, length) != checksum) {
             throw unusable(name + " is damaged at byte " + offset);
         }
         return payload;
@@ -191,7 +191,7 @@ final class Segment implements Entry.Home, AutoCloseable {
     private Write decode(Decoder in, long frameEnd) {
         Write write = new Write(Pledge.decode(in), in.number(), new ArrayList<>());
         while (in.remaining() > 0) {
-            Entry entry = Entry.decode(in.number(), in);
+            LogEntry entry = LogEntry.decode(in.number(), in);
             place(entry, (int) frameEnd - in.remaining() - entry.length());
             entry.evict();
             write.entries.add(entry);
@@ -203,7 +203,7 @@ final class Segment implements Entry.Home, AutoCloseable {
         return new UncheckedIOException(message, new IOException(message));
     }
 
-    private void place(Entry entry, int offset) {
-        entry.place(this, offset, Frames.checksum(entry.payload(), 0, entry.length()));
+    private void place(LogEntry entry, int offset) {
+        entry.place(this, offset, LogFrames.checksum(entry.payload(), 0, entry.length()));
     }
 }

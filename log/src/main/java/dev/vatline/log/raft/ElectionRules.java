@@ -11,7 +11,7 @@ public interface ElectionRules {
     boolean mayStand();
 
     /** Whether this replica may support a candidate whose log ends here. */
-    boolean mayBack(Position last);
+    boolean mayBack(LogPosition last);
 
     /** Whether a majority is enough to win a poll, or a vote. */
     boolean mayWin(boolean isPoll);

@@ -13,7 +13,7 @@ import java.util.List;
  * again for refusals of what it had sent before.
  */
 public final class FollowerProgress {
-    /** A follower has caught up if it has synced all that the leader had this many ticks ago. */
+    /** How far a follower may be behind and yet count as caught up. */
     private static final int LAG_TICKS = 5;
 
     private enum Mode {
@@ -25,11 +25,14 @@ public final class FollowerProgress {
 
     private record Unacknowledged(long lastIndex, int bytes) {}
 
+    /** How far the leader's log went at one tick. */
+    private record Extent(long lastIndex, long commitIndex) {}
+
     private final int member;
     private final LeaderState leader;
     private final Log log;
     private final ArrayDeque<Unacknowledged> packets = new ArrayDeque<>();
-    private final ArrayDeque<Long> recentLastIndexes = new ArrayDeque<>();
+    private final List<Extent> recent = new ArrayList<>();
     private Mode mode = Mode.PROBING;
     private Readiness readiness = Readiness.UNKNOWN;
     private int epoch;
@@ -122,12 +125,12 @@ public final class FollowerProgress {
 
     /** Sends one packet of the next entries. It ends with the entry that brings it to the given size. */
     public void sendEntries(int packetBytes) {
-        List<Entry> entries = new ArrayList<>();
+        List<LogEntry> entries = new ArrayList<>();
         int bytes = 0;
         long endIndex = Math.min(log.lastIndex(), sentIndex + LeaderState.PENDING_ENTRIES);
         for (long index = sentIndex + 1; index <= endIndex && bytes < packetBytes; index++) {
             entries.add(log.entry(index));
-            bytes += Entry.OVERHEAD_BYTES + entries.getLast().length();
+            bytes += LogEntry.OVERHEAD_BYTES + entries.getLast().length();
         }
         send(entries);
         sentIndex += entries.size();
@@ -137,15 +140,16 @@ public final class FollowerProgress {
 
     void tick() {
         silentTicks++;
-        recentLastIndexes.add(log.lastIndex());
-        long owedIndex =
-                recentLastIndexes.size() > LAG_TICKS ? recentLastIndexes.remove() : recentLastIndexes.getFirst();
+        recent.add(new Extent(log.lastIndex(), leader.commitIndex()));
+        if (recent.size() > Timing.SILENCE_TICKS + 1) {
+            recent.removeFirst();
+        }
         if (mode == Mode.STREAMING && isSilent()) {
             probe(syncedIndex);
         } else if (--ticksToHeartbeat <= 0) {
             send(List.of());
         }
-        steadyTicks = mode == Mode.STREAMING && syncedIndex >= owedIndex ? steadyTicks + 1 : 0;
+        steadyTicks = mode == Mode.STREAMING && syncedIndex >= owedIndex() ? steadyTicks + 1 : 0;
     }
 
     void heard() {
@@ -184,6 +188,18 @@ public final class FollowerProgress {
         }
     }
 
+    /**
+     * While entries commit, it owes what had committed a moment ago, so that slowness which the whole group shares is
+     * not held against it. Otherwise it owes all that the leader had then, since it may be what holds them up.
+     */
+    private long owedIndex() {
+        if (recent.size() <= LAG_TICKS) {
+            return recent.getFirst().lastIndex;
+        }
+        Extent then = recent.get(recent.size() - 1 - LAG_TICKS);
+        return recent.getFirst().commitIndex < leader.commitIndex() ? then.commitIndex : then.lastIndex;
+    }
+
     /** A follower that came back with an old disk has less than it once acknowledged. */
     private void probe(long index) {
         goBack(index);
@@ -200,7 +216,7 @@ public final class FollowerProgress {
         unacknowledgedBytes = 0;
     }
 
-    private void send(List<Entry> entries) {
+    private void send(List<LogEntry> entries) {
         leader.send(member, epoch, log.position(Math.max(sentIndex, log.base().index())), entries);
         ticksToHeartbeat = Timing.HEARTBEAT_TICKS;
     }

@@ -35,7 +35,7 @@ final class FollowerState {
 
     /** Returns the new commit index. */
     long receive(Append append, long commitIndex) {
-        Position previous = append.previous();
+        LogPosition previous = append.previous();
         requireSameHistory(previous, log.position(commitIndex));
         // A leader must show that it has this replica's last commit, so nothing before that counts as a first match.
         boolean matches = previous.index() <= matchedIndex || (previous.index() >= commitIndex && log.holds(previous));
@@ -44,7 +44,7 @@ final class FollowerState {
             peers.send(leader, new Mismatch(term, append.epoch(), previous.index(), suggestedIndex));
             return commitIndex;
         }
-        for (Entry entry : append.entries()) {
+        for (LogEntry entry : append.entries()) {
             if (entry.index() > matchedIndex && !log.holds(entry.position())) {
                 disk.append(entry);
             }
@@ -71,7 +71,7 @@ final class FollowerState {
         }
     }
 
-    private static void requireSameHistory(Position previous, Position committed) {
+    private static void requireSameHistory(LogPosition previous, LogPosition committed) {
         boolean differs = previous.index() == committed.index()
                 ? previous.term() != committed.term()
                 : previous.index() < committed.index() && previous.term() > committed.term();

@@ -45,9 +45,9 @@ public final class LeaderState {
         this.peers = peers;
         this.commitIndex = commitIndex;
         this.firstIndex = log.lastIndex() + 1;
-        append(Entry.Kind.TERM, new byte[0]);
+        append(LogEntry.Kind.TERM, new byte[0]);
         if (standIn != Raft.NOBODY) {
-            append(log.members().withVoter(firstIndex + 1, standIn));
+            append(log.members().withVoter(firstIndex + 1, standIn, Raft.NOBODY));
         }
         refreshFollowers();
     }
@@ -92,8 +92,8 @@ public final class LeaderState {
     }
 
     /** Appends a batch, or a part of one. It is sent when the caller says: see {@link FollowerProgress#sendEntries}. */
-    public void propose(Entry.Kind kind, byte[] payload) {
-        require(kind == Entry.Kind.BATCH || kind == Entry.Kind.PART, "only batches can be proposed");
+    public void propose(LogEntry.Kind kind, byte[] payload) {
+        require(kind == LogEntry.Kind.BATCH || kind == LogEntry.Kind.PART, "only batches can be proposed");
         append(kind, payload);
     }
 
@@ -106,14 +106,16 @@ public final class LeaderState {
         change(log.members().withLearner(log.lastIndex() + 1, member));
     }
 
-    public void promote(int member) {
+    /** Gives a learner a vote. It shares that of {@code inPlaceOf} until one of them leaves, unless that is nobody. */
+    public void promote(int member, int inPlaceOf) {
         require(log.members().learners().contains(member), "only a learner can be promoted");
-        change(log.members().withVoter(log.lastIndex() + 1, member));
+        require(inPlaceOf == Raft.NOBODY || log.members().voters().contains(inPlaceOf), "only a voter can be replaced");
+        changeOrSeparate(member, log.members().withVoter(log.lastIndex() + 1, member, inPlaceOf));
     }
 
     public void remove(int member) {
         require(member != self && log.members().all().contains(member), "only another member can be removed");
-        change(log.members().without(log.lastIndex() + 1, member));
+        changeOrSeparate(member, log.members().without(log.lastIndex() + 1, member));
     }
 
     /** Asks a voter to stand now, which it does if it has the whole log. This promises nothing, so it needs no sync. */
@@ -181,7 +183,7 @@ public final class LeaderState {
     }
 
     /** A lone voter leads before its term is synced, and must not show that term to others until it is. */
-    void send(int member, int epoch, Position previous, List<Entry> entries) {
+    void send(int member, int epoch, LogPosition previous, List<LogEntry> entries) {
         if (!hasEnded && disk.isPledgeSynced()) {
             peers.send(member, new Append(term, epoch, previous, commitIndex, neededAfter, entries));
         }
@@ -205,6 +207,17 @@ public final class LeaderState {
         return follower == null ? disk.syncedIndex() : follower.syncedIndex();
     }
 
+    /**
+     * Two that share a vote must get one each before any other voter comes or goes, or the majorities before and after
+     * might not meet. That is then the change, and the caller asks for its own again.
+     */
+    private void changeOrSeparate(int member, Members next) {
+        Members members = log.members();
+        boolean mustSeparate =
+                members.isBesideSharedVote(member) && !next.voters().equals(members.voters());
+        change(mustSeparate ? members.withSeparateVotes(next.index()) : next);
+    }
+
     private void change(Members members) {
         require(mayChangeMembers(), "the last change of members, or this term's first entry, has not committed");
         append(members);
@@ -212,12 +225,12 @@ public final class LeaderState {
     }
 
     private void append(Members members) {
-        append(Entry.Kind.MEMBERS, members.encode(new Encoder()).finish());
+        append(LogEntry.Kind.MEMBERS, members.encode(new Encoder()).finish());
     }
 
-    private void append(Entry.Kind kind, byte[] payload) {
+    private void append(LogEntry.Kind kind, byte[] payload) {
         require(!hasEnded, "this replica no longer leads");
-        disk.append(new Entry(log.lastIndex() + 1, term, kind, payload));
+        disk.append(new LogEntry(log.lastIndex() + 1, term, kind, payload));
     }
 
     /**

@@ -5,18 +5,18 @@ import java.util.ArrayList;
 
 /** The entries that a replica has, synced or not. It only remembers: its writer makes them durable. */
 public final class Log {
-    private final ArrayList<Entry> entries = new ArrayList<>();
+    private final ArrayList<LogEntry> entries = new ArrayList<>();
     private final ArrayDeque<Members> memberships = new ArrayDeque<>();
-    private Position base;
+    private LogPosition base;
 
     /** An empty log that follows {@code base}. */
-    public Log(Position base, Members members) {
+    public Log(LogPosition base, Members members) {
         this.base = base;
         memberships.add(members);
     }
 
     /** The position before the first entry. */
-    public Position base() {
+    public LogPosition base() {
         return base;
     }
 
@@ -24,21 +24,21 @@ public final class Log {
         return base.index() + entries.size();
     }
 
-    public Position last() {
+    public LogPosition last() {
         return position(lastIndex());
     }
 
     /** For an index from the base's to the last. */
-    public Position position(long index) {
+    public LogPosition position(long index) {
         return index == base.index() ? base : entry(index).position();
     }
 
-    public boolean holds(Position position) {
+    public boolean holds(LogPosition position) {
         long index = position.index();
         return index >= base.index() && index <= lastIndex() && position(index).equals(position);
     }
 
-    public Entry entry(long index) {
+    public LogEntry entry(long index) {
         return entries.get((int) (index - base.index() - 1));
     }
 
@@ -56,10 +56,10 @@ public final class Log {
     }
 
     /** Adds an entry in place of any at its index or after. */
-    public void put(Entry entry) {
+    public void put(LogEntry entry) {
         truncateAfter(entry.index() - 1);
         entries.add(entry);
-        if (entry.kind() == Entry.Kind.MEMBERS) {
+        if (entry.kind() == LogEntry.Kind.MEMBERS) {
             memberships.add(entry.members());
         }
     }
@@ -74,7 +74,7 @@ public final class Log {
     public void forgetThrough(long index) {
         if (index > base.index()) {
             Members kept = membersAt(index);
-            Position newBase = position(index);
+            LogPosition newBase = position(index);
             entries.subList(0, (int) (index - base.index())).clear();
             memberships.removeIf(members -> members.index() < kept.index());
             base = newBase;

@@ -8,63 +8,102 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
-/** A group's members, and the index of the entry that made them so. The founders' index is zero. */
-public record Members(long index, List<Integer> voters, List<Integer> learners) {
+/**
+ * A group's members, and the index of the entry that made them so. The founders' index is zero.
+ *
+ * @param replaced the voter whose place the last voter is taking, or {@link Raft#NOBODY}. Those two share one vote, which
+ *     needs both. So a majority is one of the old voters and also of the new, and the others can do without the two.
+ */
+public record Members(long index, List<Integer> voters, List<Integer> learners, int replaced) {
+    public Members(long index, List<Integer> voters, List<Integer> learners) {
+        this(index, voters, learners, Raft.NOBODY);
+    }
+
     public static Members founders(List<Integer> founders) {
         return new Members(0, List.copyOf(founders), List.of());
     }
 
     public static Members decode(Decoder in) {
-        Members members = new Members(Position.decodeIndex(in), in.list(Decoder::count), in.list(Decoder::count));
-        if (members.voters.isEmpty()) {
+        long index = LogPosition.decodeIndex(in);
+        List<Integer> voters = in.list(Decoder::count);
+        List<Integer> others = in.list(Decoder::count);
+        if (voters.isEmpty()) {
             throw new MalformedException("a group needs a voter");
         }
-        return members;
+        int replaced = others.stream().filter(voters::contains).findFirst().orElse(Raft.NOBODY);
+        return new Members(index, voters, except(others, replaced), replaced);
     }
 
+    /** A voter that is being replaced is listed again, after the learners. */
     public Encoder encode(Encoder out) {
         return out.number(index)
                 .list(voters, (member, to) -> to.number(member))
-                .list(learners, (member, to) -> to.number(member));
+                .list(isReplacing() ? plus(learners, replaced) : learners, (member, to) -> to.number(member));
     }
 
     public List<Integer> all() {
         return Stream.concat(voters.stream(), learners.stream()).toList();
     }
 
+    public boolean isReplacing() {
+        return replaced != Raft.NOBODY;
+    }
+
+    /** How many voters are a majority, whichever they are. */
     public int majority() {
         return voters.size() / 2 + 1;
     }
 
-    /** Whether most voters pass a test. */
+    /** Whether the voters that pass a test have most of the votes. */
     public boolean isMajority(IntPredicate test) {
-        return voters.stream().filter(test::test).count() >= majority();
+        return majorityIndex(voter -> test.test(voter) ? 1 : 0) == 1;
     }
 
-    /** The highest index that most voters have reached. It allocates nothing, since each commit calls it. */
+    /** The highest index that most votes have reached. It allocates nothing, since each commit calls it. */
     long majorityIndex(IntToLongFunction reached) {
+        int votes = voters.size() - (isReplacing() ? 1 : 0);
         long best = 0;
-        for (int i = 0; i < voters.size(); i++) {
-            long candidate = reached.applyAsLong(voters.get(i));
+        for (int i = 0; i < votes; i++) {
+            long candidate = reachedByVote(i, reached);
             int holders = 0;
-            for (int j = 0; j < voters.size(); j++) {
-                holders += reached.applyAsLong(voters.get(j)) >= candidate ? 1 : 0;
+            for (int j = 0; j < votes; j++) {
+                holders += reachedByVote(j, reached) >= candidate ? 1 : 0;
             }
-            best = holders >= majority() ? Math.max(best, candidate) : best;
+            best = holders > votes / 2 ? Math.max(best, candidate) : best;
         }
         return best;
     }
 
     public Members without(long newIndex, int member) {
-        return new Members(newIndex, except(voters, member), except(learners, member));
+        return new Members(
+                newIndex,
+                except(voters, member),
+                except(learners, member),
+                voters.contains(member) ? Raft.NOBODY : replaced);
     }
 
     Members withLearner(long newIndex, int member) {
-        return new Members(newIndex, voters, plus(learners, member));
+        return new Members(newIndex, voters, plus(learners, member), replaced);
     }
 
-    Members withVoter(long newIndex, int member) {
-        return new Members(newIndex, plus(voters, member), except(learners, member));
+    /** @param inPlaceOf a voter, or {@link Raft#NOBODY} */
+    Members withVoter(long newIndex, int member, int inPlaceOf) {
+        return new Members(newIndex, plus(voters, member), except(learners, member), inPlaceOf);
+    }
+
+    /** Whether a member's gaining or losing a vote would leave two that share one. */
+    boolean isBesideSharedVote(int member) {
+        return isReplacing() && member != replaced && member != voters.getLast();
+    }
+
+    Members withSeparateVotes(long newIndex) {
+        return new Members(newIndex, voters, learners);
+    }
+
+    private long reachedByVote(int vote, IntToLongFunction reached) {
+        int voter = voters.get(vote);
+        long index = reached.applyAsLong(voter);
+        return voter == replaced ? Math.min(index, reached.applyAsLong(voters.getLast())) : index;
     }
 
     private static List<Integer> plus(List<Integer> members, int member) {

@@ -22,7 +22,7 @@ public sealed interface Message {
      * @param epoch grows each time that the leader backs up, so that it can ignore older answers
      * @param neededAfter some follower still needs the entries after this, so whoever leads next must have them
      */
-    record Append(int term, int epoch, Position previous, long commitIndex, long neededAfter, List<Entry> entries)
+    record Append(int term, int epoch, LogPosition previous, long commitIndex, long neededAfter, List<LogEntry> entries)
             implements Message {}
 
     /** A follower's log is the leader's up to {@code matchedIndex}, and durable up to {@code syncedIndex}. */
@@ -34,23 +34,24 @@ public sealed interface Message {
      * @param canLead whether it would take over if it were asked
      * @param mapVersion the version of the cluster's map that its node has
      * @param token what a {@link Release} must quote
+     * @param syncMillis how long its last sync took
      */
-    record Readiness(boolean canLead, long mapVersion, long token) {
-        public static final Readiness UNKNOWN = new Readiness(false, 0, 0);
+    record Readiness(boolean canLead, long mapVersion, long token, long syncMillis) {
+        public static final Readiness UNKNOWN = new Readiness(false, 0, 0, 0);
     }
 
     /** The leader has synced a batch of its own term. The follower is to release these packets once it has too. */
-    record Release(Position batch, long token, List<byte[]> packets) implements Message {}
+    record Release(LogPosition batch, long token, List<byte[]> packets) implements Message {}
 
     /** A follower lacks the entry at {@code index}, and suggests where the leader should try next. */
     record Mismatch(int term, int epoch, long index, long suggestedIndex) implements Message {}
 
-    record Canvass(int term, Round round, Position last) implements Election {}
+    record Canvass(int term, Round round, LogPosition last) implements Election {}
 
     record Ballot(int term, boolean isPoll, boolean isGranted) implements Election {}
 
     /** Tells a follower that has all of the log to stand now. */
-    record TakeOver(int term, Position last) implements Election {}
+    record TakeOver(int term, LogPosition last) implements Election {}
 
     /** A replica at the gate asks what a peer has. */
     record Ask(long nonce) implements Message {}
@@ -61,17 +62,19 @@ public sealed interface Message {
      * @param isDamaged whether it found damage, as opposed to an empty disk
      * @param members the latest in its log
      * @param settledVoters the latest that it knows to be committed
+     * @param mapVersion the version of the cluster's map that its node has
      */
     record Answer(
             long nonce,
             int term,
-            Position last,
-            Position committed,
+            LogPosition last,
+            LogPosition committed,
             boolean isLeader,
             boolean isImpaired,
             boolean isDamaged,
             Members members,
-            List<Integer> settledVoters)
+            List<Integer> settledVoters,
+            long mapVersion)
             implements Message {
         /** Whether this log has a member all alone, and another shows that the member went on to give others a vote. */
         public boolean isSupersededBy(Answer other) {
@@ -81,8 +84,18 @@ public sealed interface Message {
                     && !other.members.voters().equals(members.voters());
         }
 
-        public Answer withNonce(long other) {
-            return new Answer(other, term, last, committed, isLeader, isImpaired, isDamaged, members, settledVoters);
+        public Answer inReplyTo(Ask ask, long currentMapVersion) {
+            return new Answer(
+                    ask.nonce(),
+                    term,
+                    last,
+                    committed,
+                    isLeader,
+                    isImpaired,
+                    isDamaged,
+                    members,
+                    settledVoters,
+                    currentMapVersion);
         }
     }
 

@@ -35,14 +35,15 @@ public final class Packets {
                         .number(synced)
                         .flag(readiness.canLead())
                         .number(readiness.mapVersion())
-                        .number(readiness.token());
+                        .number(readiness.token())
+                        .number(readiness.syncMillis());
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 start(2).number(term).number(epoch).number(index).number(suggested);
-            case Canvass(int term, Round round, Position last) ->
+            case Canvass(int term, Round round, LogPosition last) ->
                 last.encode(start(3).number(term).tag(tag(round)));
             case Ballot(int term, boolean isPoll, boolean isGranted) ->
                 start(4).number(term).flag(isPoll).flag(isGranted);
-            case TakeOver(int term, Position last) -> last.encode(start(5).number(term));
+            case TakeOver(int term, LogPosition last) -> last.encode(start(5).number(term));
             case Ask(long nonce) -> start(6).number(nonce);
             case Answer answer -> encode(answer);
             case SnapshotPart(int term, int epoch, long number, boolean endsBatch, byte[] bytes) ->
@@ -53,7 +54,7 @@ public final class Packets {
                         .bytes(bytes);
             case SnapshotProgress(int term, int epoch, long taken) ->
                 start(9).number(term).number(epoch).number(taken);
-            case Release(Position batch, long token, List<byte[]> packets) ->
+            case Release(LogPosition batch, long token, List<byte[]> packets) ->
                 batch.encode(start(10)).number(token).list(packets, (packet, to) -> to.bytes(packet));
         };
         return out.finish();
@@ -81,16 +82,16 @@ public final class Packets {
                         in.count(),
                         index(in),
                         index(in),
-                        new Readiness(in.flag(), in.number(), in.number()));
+                        new Readiness(in.flag(), in.number(), in.number(), in.amount()));
             case 2 -> new Mismatch(in.count(), in.count(), index(in), index(in));
-            case 3 -> new Canvass(in.count(), round(in.below(3)), Position.decode(in));
+            case 3 -> new Canvass(in.count(), round(in.below(3)), LogPosition.decode(in));
             case 4 -> new Ballot(in.count(), in.flag(), in.flag());
-            case 5 -> new TakeOver(in.count(), Position.decode(in));
+            case 5 -> new TakeOver(in.count(), LogPosition.decode(in));
             case 6 -> new Ask(in.number());
             case 7 -> decodeAnswer(in);
             case 8 -> new SnapshotPart(in.count(), in.count(), index(in), in.flag(), in.bytes());
             case 9 -> new SnapshotProgress(in.count(), in.count(), index(in));
-            case 10 -> new Release(Position.decode(in), in.number(), in.list(Decoder::bytes));
+            case 10 -> new Release(LogPosition.decode(in), in.number(), in.list(Decoder::bytes));
             default -> throw Decoder.unknown("replica's packet", first);
         };
     }
@@ -104,9 +105,9 @@ public final class Packets {
 
     private static Append decodeAppend(Decoder in) {
         Append append =
-                new Append(in.count(), in.count(), Position.decode(in), index(in), index(in), new ArrayList<>());
-        for (Position last = append.previous(); in.remaining() > 0; ) {
-            Entry entry = Entry.decode(last.index() + 1, in);
+                new Append(in.count(), in.count(), LogPosition.decode(in), index(in), index(in), new ArrayList<>());
+        for (LogPosition last = append.previous(); in.remaining() > 0; ) {
+            LogEntry entry = LogEntry.decode(last.index() + 1, in);
             if (entry.term() < last.term() || entry.term() > append.term()) {
                 throw new MalformedException("the term of entry " + entry.index() + " is out of order");
             }
@@ -123,20 +124,24 @@ public final class Packets {
                 .flag(answer.isLeader())
                 .flag(answer.isImpaired())
                 .flag(answer.isDamaged());
-        return answer.members().encode(out).list(answer.settledVoters(), (member, to) -> to.number(member));
+        return answer.members()
+                .encode(out)
+                .list(answer.settledVoters(), (member, to) -> to.number(member))
+                .number(answer.mapVersion());
     }
 
     private static Answer decodeAnswer(Decoder in) {
         return new Answer(
                 in.number(),
                 in.count(),
-                Position.decode(in),
-                Position.decode(in),
+                LogPosition.decode(in),
+                LogPosition.decode(in),
                 in.flag(),
                 in.flag(),
                 in.flag(),
                 Members.decode(in),
-                in.list(Decoder::count));
+                in.list(Decoder::count),
+                in.number());
     }
 
     private static Encoder start(int kind) {
@@ -144,7 +149,7 @@ public final class Packets {
     }
 
     private static long index(Decoder in) {
-        return Position.decodeIndex(in);
+        return LogPosition.decodeIndex(in);
     }
 
     private static int tag(Round round) {

@@ -10,7 +10,7 @@ public interface Persistence {
     void setPledge(Pledge pledge);
 
     /** Adds an entry in place of any at its index or after. */
-    void append(Entry entry);
+    void append(LogEntry entry);
 
     boolean isPledgeSynced();
 

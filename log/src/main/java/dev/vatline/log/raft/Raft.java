@@ -203,11 +203,20 @@ public final class Raft {
             case Canvass canvass when canvass.round() == Round.POLL -> answerPoll(member, canvass);
             case Canvass canvass -> answerVote(member, canvass);
             case Ballot ballot -> count(member, ballot);
-            case TakeOver(int term, Position last) -> {
+            case TakeOver(int term, LogPosition last) -> {
                 if (term == term() && last.equals(log.last()) && mayStand()) {
                     stand(Round.HANDOVER);
                 }
             }
+        }
+    }
+
+    /** A leader ends its term, and stands for the next at once. */
+    public void standAgain() {
+        if (leading != null && mayStand()) {
+            stand(Round.HANDOVER);
+        } else if (leading != null) {
+            loseLeader();
         }
     }
 
@@ -317,7 +326,7 @@ public final class Raft {
         return poll.term() > term() && mayBack(poll.last());
     }
 
-    private boolean mayBack(Position last) {
+    private boolean mayBack(LogPosition last) {
         return !last.isBehind(log.last()) && rules.mayBack(last);
     }
 

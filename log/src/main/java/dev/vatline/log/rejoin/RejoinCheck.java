@@ -1,12 +1,12 @@
 package dev.vatline.log.rejoin;
 
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Answer;
 import dev.vatline.log.raft.Message.Ask;
 import dev.vatline.log.raft.Peers;
 import dev.vatline.log.raft.Pledge;
-import dev.vatline.log.raft.Position;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -34,6 +34,7 @@ public final class RejoinCheck {
     private List<Integer> wanted = List.of();
     private List<Integer> leaving = List.of();
     private Set<Integer> removed = Set.of();
+    private long mapVersion;
     private boolean mayFound = true;
 
     /** @param own what this replica has, with a nonce that it has never used */
@@ -41,6 +42,7 @@ public final class RejoinCheck {
         this.self = self;
         this.own = own;
         this.peers = peers;
+        this.mapVersion = own.mapVersion();
     }
 
     /** Asks the voters, and any others who may know that the voters have changed. */
@@ -48,6 +50,7 @@ public final class RejoinCheck {
         wanted = wishes.members();
         leaving = wishes.leaving();
         removed = wishes.removed();
+        mapVersion = wishes.mapVersion();
         mayFound = wishes.mayFound();
         NavigableSet<Integer> asked = new TreeSet<>(required());
         asked.addAll(wanted);
@@ -59,13 +62,16 @@ public final class RejoinCheck {
 
     public void receive(int member, Message message) {
         if (message instanceof Answer answer) {
-            if (answer.nonce() == own.nonce() && !isPretender(answer)) {
+            if (answer.nonce() == own.nonce()
+                    && !isPretender(answer)
+                    && !isEmptyUnderNewerMap(answer)
+                    && !isDamagedSinceAnswering(member, answer)) {
                 answers.put(member, answer);
             }
             return;
         }
         if (message instanceof Ask ask) {
-            peers.send(member, own.withNonce(ask.nonce()));
+            peers.send(member, own.inReplyTo(ask, mapVersion));
         }
         if (!answers.containsKey(member) && strangers.size() < STRANGERS && strangers.add(member)) {
             peers.send(member, new Ask(own.nonce()));
@@ -104,20 +110,21 @@ public final class RejoinCheck {
             return doubt + " until members " + awaited() + " answer." + risk + "only they and a lost disk had.";
         }
         if (!mayFound && !mayHaveLostCommits()) {
-            return "it is empty, and its group may have moved away, so it waits to hear that this node's map is current."
-                    + risk + "were made elsewhere.";
+            return "it is empty, and the map's leader has not said that its group is new. If this lasts, the group may have"
+                    + " moved away, or lost all its disks: restore one, or stop its nodes and run `vatline abandon`."
+                    + risk + "it had made.";
         }
         return "members " + impaired() + " of " + best().members().voters()
                 + " have empty or damaged disks, so the others may lack commits." + risk + "only they had.";
     }
 
     /** The best log that a voter has. A learner may have more, but nothing commits there, and it cannot lead. */
-    Position floor() {
-        return voterAnswers().map(Answer::last).reduce(committed(), Position::max);
+    LogPosition floor() {
+        return voterAnswers().map(Answer::last).reduce(committed(), LogPosition::max);
     }
 
-    Position committed() {
-        return everyone().map(Answer::committed).reduce(Position.ORIGIN, Position::max);
+    LogPosition committed() {
+        return everyone().map(Answer::committed).reduce(LogPosition.ORIGIN, LogPosition::max);
     }
 
     /** What the replica must record before it takes part. */
@@ -145,7 +152,7 @@ public final class RejoinCheck {
      *   <li>Its learners, if it has two voters. This replica may have promoted one, and made a majority with it.
      *   <li>The former voters, unless the change that took them out is known to have committed. The node's map can show
      *       that, by naming them as removed.
-     *   <li>Those that the node's map names, if the group may have left all of these behind.
+     *   <li>Those that the node's map names, coming or leaving, if the group may have left all of these behind.
      * </ul>
      */
     private Set<Integer> required() {
@@ -161,6 +168,7 @@ public final class RejoinCheck {
         }
         if (isLeaderless && !areMembersCurrent()) {
             required.addAll(wanted);
+            required.addAll(leaving);
         }
         // A group that moves back to its founders finds their folders empty, and must not be founded a second time.
         // Nor must one that finds itself alone in an old log go on from there.
@@ -171,14 +179,14 @@ public final class RejoinCheck {
         return required;
     }
 
-    /** The members cannot change without another voter, so it is enough that those have answered from sound disks. */
+    /**
+     * The members cannot change without two voters, so it is enough that all have sound disks, of which one may be old. An
+     * empty one proves nothing, even this replica's own: it may have left the group and deleted its copy.
+     */
     private boolean areMembersCurrent() {
         List<Integer> voters = best().members().voters();
         return voters.size() > 1
-                && voters.stream()
-                        .allMatch(voter -> voter == self
-                                || (answers.containsKey(voter)
-                                        && !answers.get(voter).isImpaired()));
+                && voters.stream().map(this::answerOf).allMatch(answer -> answer != null && !answer.isImpaired());
     }
 
     /** Whether the replica's log has it as the only voter. */
@@ -195,6 +203,27 @@ public final class RejoinCheck {
     /** An old copy that has run on alone can look like the best log. It answers anew once it has given that up. */
     private boolean isPretender(Answer answer) {
         return answer.isSupersededBy(own) && (answer.isLeader() || own.last().isBehind(answer.last()));
+    }
+
+    /** Such a member may have left and returned, and only a map as new as its own names those who had the group between. */
+    private boolean isEmptyUnderNewerMap(Answer answer) {
+        return own.last().term() > 0 && answer.last().term() == 0 && answer.mapVersion() > mapVersion;
+    }
+
+    /**
+     * Whether a damaged member has already told this gate that it had no history. Its damage can hide no commit, since the
+     * {@link FirstElection} needs this replica too. So its earlier answer stands.
+     */
+    private boolean isDamagedSinceAnswering(int member, Answer answer) {
+        Answer earlier = answers.get(member);
+        return answer.isDamaged()
+                && earlier != null
+                && !earlier.isDamaged()
+                && Stream.of(own, earlier, answer).allMatch(RejoinCheck::showsNoHistory);
+    }
+
+    private static boolean showsNoHistory(Answer answer) {
+        return answer.term() == 0 && answer.last().term() == 0;
     }
 
     private boolean findsNoEntries() {

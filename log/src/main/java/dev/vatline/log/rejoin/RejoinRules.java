@@ -1,9 +1,9 @@
 package dev.vatline.log.rejoin;
 
 import dev.vatline.log.raft.ElectionRules;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message.Election;
 import dev.vatline.log.raft.Persistence;
-import dev.vatline.log.raft.Position;
 import java.util.List;
 
 /** What forgetful disks add to the rules of elections: the {@link VoteFloor}, and the {@link FirstElection}. */
@@ -32,7 +32,7 @@ public final class RejoinRules implements ElectionRules {
     }
 
     @Override
-    public boolean mayBack(Position last) {
+    public boolean mayBack(LogPosition last) {
         return !floor.isAbove(last);
     }
 
@@ -49,7 +49,7 @@ public final class RejoinRules implements ElectionRules {
 
     /** The founders without whom this replica cannot win the group's first election. */
     public List<Integer> absentFounders() {
-        Position last = disk.log().last();
+        LogPosition last = disk.log().last();
         if (last.term() > 0 || floor.isAbove(last) || floor.wasRemoved() || !voters().contains(self)) {
             return List.of();
         }

@@ -1,8 +1,8 @@
 package dev.vatline.log.rejoin;
 
 import dev.vatline.log.raft.LeaderState;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message.Answer;
-import dev.vatline.log.raft.Position;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
 public final class VoteFloor {
     private static final int PATIENCE_TICKS = 20;
 
-    private Position position = Position.ORIGIN;
-    private Position committed = Position.ORIGIN;
+    private LogPosition position = LogPosition.ORIGIN;
+    private LogPosition committed = LogPosition.ORIGIN;
     private @Nullable RejoinCheck again;
     private int strandedTicks;
     private long heardCommitIndex;
     private boolean wasRemoved;
     private boolean allowsStandIns;
 
-    public boolean isAbove(Position other) {
+    public boolean isAbove(LogPosition other) {
         return other.isBehind(position);
     }
 
@@ -42,8 +42,8 @@ public final class VoteFloor {
 
     /** For an operator's override. */
     public void remove() {
-        position = Position.ORIGIN;
-        committed = Position.ORIGIN;
+        position = LogPosition.ORIGIN;
+        committed = LogPosition.ORIGIN;
         again = null;
         wasRemoved = true;
         allowsStandIns = true;

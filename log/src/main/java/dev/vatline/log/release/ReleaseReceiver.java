@@ -1,8 +1,8 @@
 package dev.vatline.log.release;
 
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Message.Release;
 import dev.vatline.log.raft.Persistence;
-import dev.vatline.log.raft.Position;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -63,7 +63,7 @@ public final class ReleaseReceiver {
     public void advance() {
         while (!waiting.isEmpty()) {
             Waiting next = waiting.element();
-            Position batch = next.release.batch();
+            LogPosition batch = next.release.batch();
             boolean isValid = isOfThisTerm(batch) && isTrusted(next);
             if (isValid && !isSynced(batch)) {
                 return;
@@ -80,12 +80,12 @@ public final class ReleaseReceiver {
     }
 
     /** Copies prove a commit only in the leader's own term. In a later one, this replica may have voted without the batch. */
-    private boolean isOfThisTerm(Position batch) {
+    private boolean isOfThisTerm(LogPosition batch) {
         return batch.term() == disk.pledge().term();
     }
 
     /** The log is the present leader's from any entry of that leader's term backward. */
-    private boolean isSynced(Position batch) {
+    private boolean isSynced(LogPosition batch) {
         return batch.index() <= disk.syncedIndex()
                 && disk.log()
                                 .position(Math.max(

@@ -2,11 +2,11 @@ package dev.vatline.log.release;
 
 import dev.vatline.log.raft.FollowerProgress;
 import dev.vatline.log.raft.LeaderState;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
 import dev.vatline.log.raft.Message.Release;
 import dev.vatline.log.raft.Peers;
 import dev.vatline.log.raft.Persistence;
-import dev.vatline.log.raft.Position;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.DesiredMembers;
 import java.util.ArrayDeque;
@@ -103,7 +103,7 @@ public final class ReleaseSender {
         while (!unsent.isEmpty() && isSynced(unsent.element().index)) {
             Errand errand = unsent.remove();
             errand.token = errand.follower.readiness().token();
-            Position position = new Position(errand.index, leader.term());
+            LogPosition position = new LogPosition(errand.index, leader.term());
             peers.send(errand.follower.member(), new Release(position, errand.token, errand.packets));
             errand.packets = List.of();
             sent.add(errand);

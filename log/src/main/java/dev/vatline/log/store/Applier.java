@@ -1,7 +1,7 @@
 package dev.vatline.log.store;
 
-import dev.vatline.log.raft.Entry;
 import dev.vatline.log.raft.Log;
+import dev.vatline.log.raft.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,7 +10,7 @@ public final class Applier {
     private static final int SLICE_BYTES = 256 << 10;
 
     private final Log log;
-    private final Store store;
+    private final ReplicaRows store;
     private final BatchApplier batches;
 
     /** The last entry after which no batch was unfinished. */
@@ -18,7 +18,7 @@ public final class Applier {
 
     private long seenIndex;
 
-    public Applier(Log log, Store store) {
+    public Applier(Log log, ReplicaRows store) {
         this.log = log;
         this.store = store;
         this.batches = new BatchApplier(store);
@@ -51,8 +51,8 @@ public final class Applier {
             if (bytes >= SLICE_BYTES) {
                 return true;
             }
-            Entry entry = log.entry(++seenIndex);
-            bytes += Entry.OVERHEAD_BYTES + entry.length();
+            LogEntry entry = log.entry(++seenIndex);
+            bytes += LogEntry.OVERHEAD_BYTES + entry.length();
             switch (entry.kind()) {
                 case PART -> {}
                 case BATCH -> applyBatch();

@@ -6,11 +6,11 @@ import java.util.List;
 
 /** Does to a store what a {@link BatchWriter} did to its leader's. */
 final class BatchApplier {
-    private final Store store;
+    private final ReplicaRows store;
     private final Cell[] cells = new Cell[Layer.PREFETCHED_CELLS];
     private final Encoder patched = new Encoder();
 
-    BatchApplier(Store store) {
+    BatchApplier(ReplicaRows store) {
         this.store = store;
         Arrays.setAll(cells, _ -> Batch.Reader.newCell());
     }

@@ -1,6 +1,7 @@
 package dev.vatline.log.store;
 
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Rows;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,30 +14,57 @@ public final class BatchWriter {
     /** A larger value is seldom written twice, since a kernel stores its large arrays apart. */
     private static final int LARGEST_PATCHED_BYTES = 16 << 10;
 
-    private final Store store;
+    private static final int LENT_BYTES = 8 << 10;
+
+    /** An encoder holds all of so small a value in its own buffer. */
+    private static final int LARGEST_LENT_BYTES = 512;
+
+    private final ReplicaRows store;
     private final Batch batch;
     private final Encoder scratch = new Encoder();
-    private final @Nullable Cell[] held = new Cell[Layer.PREFETCHED_CELLS];
+    private final Cell patch = new Cell();
+    private final Cell[] held = new Cell[Layer.PREFETCHED_CELLS];
+
+    /** Copies of the keys and values that were only lent. */
+    private final byte[] lent = new byte[LENT_BYTES];
+
+    private int lentBytes;
     private int count;
 
-    public BatchWriter(Store store, int partBytes) {
+    public BatchWriter(ReplicaRows store, int partBytes) {
         this.store = store;
         this.batch = new Batch(partBytes);
+        Arrays.setAll(held, _ -> new Cell());
     }
 
     /** Writes a row, or deletes it if the value is null. */
     public void write(byte[] key, byte @Nullable [] value, boolean isInsert) {
-        if (value != null && (key[0] & 0xFF) == Store.OWN_SPACE) {
-            throw new IllegalArgumentException("space " + Store.OWN_SPACE + " is reserved");
+        if (value != null && (key[0] & 0xFF) == ReplicaRows.OWN_SPACE) {
+            throw new IllegalArgumentException("space " + ReplicaRows.OWN_SPACE + " is reserved");
         }
-        held[count++] = new Cell(key, value, isInsert);
-        if (count == held.length) {
-            writeHeld();
+        nextHeld(0).set(key, value, isInsert);
+    }
+
+    /** As {@link Rows#writeLent}. */
+    public void writeLent(byte[] key, @Nullable Encoder value, boolean isInsert) {
+        int valueBytes = value == null ? 0 : value.size();
+        if (key.length + valueBytes > LARGEST_LENT_BYTES || (key[0] & 0xFF) == ReplicaRows.OWN_SPACE) {
+            write(key.clone(), value == null ? null : value.finish(), isInsert);
+            return;
+        }
+        Cell cell = nextHeld(key.length + valueBytes);
+        System.arraycopy(key, 0, lent, lentBytes, key.length);
+        cell.setKey(lent, lentBytes, lentBytes + key.length, isInsert);
+        lentBytes += key.length + valueBytes;
+        if (value != null) {
+            System.arraycopy(value.buffer(), 0, lent, cell.keyTo, valueBytes);
+            cell.setValue(lent, cell.keyTo, lentBytes);
+            value.clear();
         }
     }
 
     /** The store, with every write so far. */
-    public Store store() {
+    public ReplicaRows store() {
         writeHeld();
         return store;
     }
@@ -53,33 +81,42 @@ public final class BatchWriter {
         return batch.finish();
     }
 
-    @SuppressWarnings("NullAway") // The first cells are there.
+    private Cell nextHeld(int bytesToCopy) {
+        if (count == held.length || lentBytes + bytesToCopy > lent.length) {
+            writeHeld();
+        }
+        return held[count++];
+    }
+
     private void writeHeld() {
         if (count > 0) {
             store.prefetch(held, count);
             for (int index = 0; index < count; index++) {
-                batch.add(shortestForm(held[index]));
-                store.write(held[index]);
+                writeNow(held[index]);
+                // It must not keep a large value in the heap.
+                held[index].values = null;
             }
-            Arrays.fill(held, 0, count, null);
             count = 0;
+            lentBytes = 0;
         }
     }
 
     /** Only a row that was written lately is patched, so followers nearly always have it in memory too. */
-    private Cell shortestForm(Cell change) {
-        if (change.isFresh || change.isDeletion() || change.valueLength() > LARGEST_PATCHED_BYTES) {
-            return change;
+    private void writeNow(Cell change) {
+        boolean mayPatch = !change.isFresh && !change.isDeletion() && change.valueLength() <= LARGEST_PATCHED_BYTES;
+        Cell old = mayPatch ? store.findRecent(change) : null;
+        if (old == null || !old.hasValueOf(change)) {
+            batch.add(old == null || old.isDeletion() ? change : shortestForm(old, change));
+            store.write(change);
         }
-        Cell old = store.findRecent(change);
-        if (old == null || old.isDeletion()) {
-            return change;
-        }
+    }
+
+    private Cell shortestForm(Cell old, Cell change) {
         Patch.write(old, change, scratch.clear());
         if (scratch.size() >= change.valueLength()) {
             return change;
         }
-        Cell patch = change.deletion();
+        patch.setKey(change.keys, change.keyFrom, change.keyTo, false);
         patch.setValue(scratch);
         patch.isPatch = true;
         return patch;

@@ -10,6 +10,8 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     /** What a cell with arrays of its own takes, besides their contents. */
     static final int HEAP_BYTES = 80;
 
+    private static final byte[] NO_KEY = {};
+
     byte[] keys;
     int keyFrom;
     int keyTo;
@@ -41,9 +43,13 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
     }
 
     Cell(byte[] key, byte @Nullable [] value, boolean isFresh) {
-        this(key, 0, key.length, isFresh);
-        setValue(value, 0, value == null ? 0 : value.length);
-        ownsArrays = true;
+        keys = key;
+        set(key, value, isFresh);
+    }
+
+    /** One to be given a row later. */
+    Cell() {
+        this(NO_KEY);
     }
 
     /** One to search with, or a deletion. */
@@ -75,6 +81,25 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
         return Arrays.copyOfRange(keys, keyFrom, keyTo);
     }
 
+    /** Makes it another row's deletion, so that a cell can be used again. */
+    void setKey(byte[] array, int from, int to, boolean fresh) {
+        keys = array;
+        keyFrom = from;
+        keyTo = to;
+        isFresh = fresh;
+        isPatch = false;
+        ownsArrays = false;
+        hash = 0;
+        setValue(null, 0, 0);
+    }
+
+    /** As {@link #setKey}, with arrays that will never change. */
+    void set(byte[] key, byte @Nullable [] value, boolean fresh) {
+        setKey(key, 0, key.length, fresh);
+        setValue(value, 0, value == null ? 0 : value.length);
+        ownsArrays = true;
+    }
+
     void setValue(byte @Nullable [] array, int from, int to) {
         values = array;
         valueFrom = from;
@@ -99,6 +124,12 @@ public final class Cell implements Checkpoint.Change, Comparable<Cell> {
 
     Cell deletion() {
         return new Cell(keys, keyFrom, keyTo, false);
+    }
+
+    boolean hasValueOf(Cell other) {
+        return values != null
+                && other.values != null
+                && Arrays.equals(values, valueFrom, valueTo, other.values, other.valueFrom, other.valueTo);
     }
 
     boolean isDeletion() {

@@ -13,6 +13,7 @@ final class CellTable {
     private static final int ORDERED_KEY_BYTES = 96;
 
     private static final int MOST_UNSCANNED_LAYERS = 4;
+    private static final int MOST_UNORDERED = 1024;
 
     private final RowArena arena;
 
@@ -22,6 +23,11 @@ final class CellTable {
     private int size;
     private @Nullable TreeSet<Cell> ordered;
     private long orderedBytes;
+
+    /** The hashes of keys that have yet to be put in order. Most are gone again before that. */
+    private int[] unordered = {};
+
+    private int unorderedCount;
     private int unscannedLayers;
 
     CellTable(RowArena arena) {
@@ -58,9 +64,9 @@ final class CellTable {
     }
 
     @Nullable
-    Cell find(Cell probe) {
+    Cell find(Cell probe, Cell spare) {
         long bucket = buckets[indexOf(probe)];
-        return bucket == 0 ? null : arena.cell((int) bucket);
+        return bucket == 0 ? null : arena.cell((int) bucket, spare);
     }
 
     /** Reads the bucket where the search for a hash starts. */
@@ -110,6 +116,7 @@ final class CellTable {
                 addToOrder(cell);
             }
         }
+        orderLatest();
         unscannedLayers = 0;
         NavigableSet<Cell> range = ordered.subSet(from, true, to, false);
         Iterator<Cell> keys = descending ? range.descendingIterator() : range.iterator();
@@ -121,7 +128,7 @@ final class CellTable {
 
             @Override
             public Cell next() {
-                return Objects.requireNonNull(find(keys.next()));
+                return Objects.requireNonNull(find(keys.next(), new Cell()));
             }
         };
     }
@@ -143,7 +150,9 @@ final class CellTable {
     }
 
     private void added(Cell change) {
-        addToOrder(change);
+        if (ordered != null) {
+            orderLater(change.keyHash());
+        }
         if (++size > buckets.length / 2) {
             long[] old = buckets;
             buckets = new long[2 * old.length];
@@ -159,9 +168,30 @@ final class CellTable {
         }
     }
 
+    private void orderLater(int hash) {
+        if (unorderedCount == unordered.length) {
+            unordered = Arrays.copyOf(unordered, Math.max(1, 2 * unorderedCount));
+        }
+        unordered[unorderedCount++] = hash;
+        if (unorderedCount == MOST_UNORDERED) {
+            orderLatest();
+        }
+    }
+
+    private void orderLatest() {
+        for (int next = 0; next < unorderedCount; next++) {
+            int hash = unordered[next];
+            for (int index = hash & (buckets.length - 1); buckets[index] != 0; index = after(index)) {
+                if ((int) (buckets[index] >>> Integer.SIZE) == hash) {
+                    addToOrder(arena.cell((int) buckets[index]));
+                }
+            }
+        }
+        unorderedCount = 0;
+    }
+
     private void addToOrder(Cell cell) {
-        if (ordered != null) {
-            ordered.add(new Cell(cell.detachedKey()));
+        if (ordered != null && ordered.add(new Cell(cell.detachedKey()))) {
             orderedBytes += ORDERED_KEY_BYTES + cell.keyLength();
         }
     }
@@ -178,8 +208,7 @@ final class CellTable {
         }
         buckets[hole] = 0;
         size--;
-        if (ordered != null) {
-            ordered.remove(key);
+        if (ordered != null && ordered.remove(key)) {
             orderedBytes -= ORDERED_KEY_BYTES + key.keyLength();
         }
     }

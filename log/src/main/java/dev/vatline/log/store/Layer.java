@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
 final class Layer {
     static final int PREFETCHED_CELLS = 64;
 
-    private final @Nullable CellTable[] tables = new CellTable[Store.SPACES];
+    private final @Nullable CellTable[] tables = new CellTable[ReplicaRows.SPACES];
     private final RowArena arena;
+    private final Cell found = new Cell();
     private final int[] addresses = new int[PREFETCHED_CELLS];
 
     /** Keeps the compiler from dropping the reads that only prefetch. */
@@ -70,11 +71,11 @@ final class Layer {
         return table != null && !table.isEmpty();
     }
 
-    /** The cell is good until the next write. */
+    /** The cell is good until the next write or search. */
     @Nullable
     Cell find(Cell probe) {
         CellTable table = tables[probe.space()];
-        return table == null ? null : table.find(probe);
+        return table == null ? null : table.find(probe, found);
     }
 
     /**

@@ -1,100 +1,97 @@
 package dev.vatline.log.store;
 
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
-import dev.vatline.log.raft.Position;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Saves one frozen layer, away from the loop. Its small rows become resident. Large ones become the checkpoint's own rows, and
- * so do whole spaces when the resident rows outgrow their memory. That is a <b>spill</b>.
+ * so do whole spaces when the resident rows outgrow their memory. That is a {@link Spill}.
  */
 final class LayerSaver {
-    /** Opening a replica merges them all. */
-    private static final int MOST_RUNS = 8;
-
+    private final Layer layer;
+    private final Checkpoint checkpoint;
     private final LogTuning tuning;
-    private final SlabPool pool;
-    private final SavedRows before;
-    private final BitSet spacesOnDisk;
-    private final List<Cell> residentChanges = new ArrayList<>();
-    private final List<Cell> writes = new ArrayList<>();
-    private ResidentRows resident;
-    private long residentChangeBytes;
+    private final PageBuilder pages = new PageBuilder();
 
-    LayerSaver(SavedRows before, LogTuning tuning, SlabPool pool) {
-        this.pool = pool;
+    /** For each space, the changes to rows that are not resident. */
+    private final SortedMap<Integer, List<Cell>> diskChanges = new TreeMap<>();
+
+    /** What the checkpoint holds now. */
+    private SavedRows before;
+
+    private ResidentRows resident;
+
+    LayerSaver(Layer layer, SavedRows before, Checkpoint checkpoint, LogTuning tuning) {
+        this.layer = layer;
+        this.checkpoint = checkpoint;
         this.tuning = tuning;
         this.before = before;
-        this.spacesOnDisk = (BitSet) before.mark.spaces().clone();
         this.resident = before.resident;
     }
 
     /** Blocks. */
-    SavedRows save(Layer layer, Position position, Members members, Checkpoint checkpoint) {
-        RowPage.Builder pages = new RowPage.Builder(pool, Math.max(resident.sizeBytes(), layer.packedBytes()));
-        for (int space = 0; space < Store.SPACES; space++) {
-            SortedRows old = resident.space(space);
-            if (layer.hasSpace(space) || !old.isEmpty()) {
-                resident = resident.with(space, old.with(layer.sorted(space), this::replace, pages));
+    SavedRows save(LogPosition position, Members members) {
+        for (int space = 0; space < ReplicaRows.SPACES; space++) {
+            if (layer.hasSpace(space)) {
+                merge(space, tuning.largestResidentRowBytes());
             }
         }
-        boolean isOverfull = resident.sizeBytes() > tuning.residentBytes();
-        if (isOverfull) {
-            spill();
+        while (resident.sizeBytes() > tuning.residentBytes()) {
+            spill(resident.largestSpace());
         }
-        Runs runs = before.mark.runs();
-        if (isOverfull
-                || runs.count() >= MOST_RUNS
-                || runs.sizeBytes() + residentChangeBytes > 2 * resident.sizeBytes()) {
-            residentChanges.clear();
-            runs = runs.clear(writes).append(resident, writes);
-        } else {
-            runs = runs.append(residentChanges, writes);
+        BitSet spacesOnDisk = (BitSet) before.mark.spaces().clone();
+        List<Cell> writes = new ArrayList<>();
+        diskChanges.forEach((space, changes) -> {
+            if (writes.addAll(changes)) {
+                spacesOnDisk.set(space);
+            }
+        });
+        for (int space = 0; space < ReplicaRows.SPACES; space++) {
+            resident.space(space).addWritesSince(before.resident.space(space), writes);
         }
-        Mark mark = new Mark(position, members, spacesOnDisk, runs);
+        Mark mark = new Mark(position, members, spacesOnDisk, resident.pageCount());
         writes.addFirst(mark.toCell());
         checkpoint.write(writes);
         return new SavedRows(checkpoint, mark, resident);
     }
 
+    private void merge(int space, int largestResidentBytes) {
+        List<Cell> toDisk = new ArrayList<>();
+        diskChanges.put(space, toDisk);
+        SortedRows rows = before.resident
+                .space(space)
+                .with(
+                        Arrays.asList(layer.sorted(space)),
+                        (old, change) -> replace(old, change, largestResidentBytes, toDisk),
+                        pages);
+        resident = resident.with(space, rows);
+    }
+
     /** Among resident rows, a fresh one is one that hides no row on disk. */
-    private @Nullable Cell replace(@Nullable Cell old, Cell change) {
+    private @Nullable Cell replace(@Nullable Cell old, Cell change, int largestResidentBytes, List<Cell> toDisk) {
         boolean isAbsentOnDisk = old != null ? old.isFresh : change.isFresh || before.diskFor(change.space()) == null;
-        if (!change.isDeletion() && PackedRow.sizeOf(change) <= tuning.largestResidentRowBytes()) {
-            Cell row = change.withFreshness(isAbsentOnDisk);
-            noteResidentChange(row);
-            return row;
-        }
-        if (old != null) {
-            noteResidentChange(change.deletion());
+        if (!change.isDeletion() && PackedRow.sizeOf(change) <= largestResidentBytes) {
+            return change.withFreshness(isAbsentOnDisk);
         }
         if (!change.isDeletion() || !isAbsentOnDisk) {
-            writeToDisk(change);
+            toDisk.add(change);
         }
         return null;
     }
 
-    /** Frees half of the memory, since all that stays must now be written again. */
-    private void spill() {
-        while (resident.sizeBytes() > tuning.residentBytes() / 2) {
-            int space = resident.largestSpace();
-            resident.space(space).forEach(this::writeToDisk);
-            resident = resident.with(space, SortedRows.EMPTY);
-        }
-        writes.sort(null);
-    }
-
-    private void noteResidentChange(Cell change) {
-        residentChanges.add(change);
-        residentChangeBytes += PackedRow.sizeOf(change);
-    }
-
-    private void writeToDisk(Cell change) {
-        writes.add(change);
-        spacesOnDisk.set(change.space());
+    /** The space's earlier rows go to the disk at once, and its changes go with the rest of the layer. */
+    private void spill(int space) {
+        resident = resident.with(space, SortedRows.EMPTY);
+        Mark mark = Spill.of(before.resident.space(space).pages(), checkpoint, before.mark, tuning);
+        before = new SavedRows(checkpoint, mark, before.resident.with(space, SortedRows.EMPTY));
+        merge(space, 0);
     }
 }

@@ -2,8 +2,8 @@ package dev.vatline.log.store;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.log.raft.Members;
-import dev.vatline.log.raft.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
@@ -15,21 +15,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position the last entry whose writes it holds
  * @param spaces those in which it may have rows that are not resident
+ * @param pages how many pages of resident rows it has
  */
-public record Mark(Position position, Members members, BitSet spaces, Runs runs) {
+public record Mark(LogPosition position, Members members, BitSet spaces, int pages) {
     static final byte[] KEY = {};
 
     /** Format 1 has no resident rows. */
     private static final int VERSION = 2;
 
     /** For a checkpoint with no resident rows. */
-    public Mark(Position position, Members members, BitSet spaces) {
-        this(position, members, spaces, Runs.NONE);
+    public Mark(LogPosition position, Members members, BitSet spaces) {
+        this(position, members, spaces, 0);
     }
 
     /** The mark of a replica that has no checkpoint yet. */
     public static Mark origin(List<Integer> founders) {
-        return new Mark(Position.ORIGIN, Members.founders(founders), new BitSet());
+        return new Mark(LogPosition.ORIGIN, Members.founders(founders), new BitSet());
     }
 
     /** Returns null if the checkpoint is empty. */
@@ -46,18 +47,11 @@ public record Mark(Position position, Members members, BitSet spaces, Runs runs)
             throw new UncheckedIOException(message, new IOException(message));
         }
         return new Mark(
-                Position.decode(in),
-                Members.decode(in),
-                BitSet.valueOf(in.bytes()),
-                version == 1 ? Runs.NONE : Runs.decode(in));
+                LogPosition.decode(in), Members.decode(in), BitSet.valueOf(in.bytes()), version == 1 ? 0 : in.count());
     }
 
     public Cell toCell() {
         Encoder out = members.encode(position.encode(new Encoder().number(VERSION)));
-        return new Cell(KEY, runs.encode(out.bytes(spaces.toByteArray())).finish(), false);
-    }
-
-    Mark with(BitSet newSpaces, Runs newRuns) {
-        return new Mark(position, members, newSpaces, newRuns);
+        return new Cell(KEY, out.bytes(spaces.toByteArray()).number(pages).finish(), false);
     }
 }

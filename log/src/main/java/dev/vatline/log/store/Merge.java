@@ -63,11 +63,11 @@ final class Merge {
         sources.add(new Source(() -> cells.hasNext() ? cells.next() : null));
     }
 
-    /** As the other, but without the log's own space. */
+    /** Adds a checkpoint's rows, without those of the log's own space. */
     void add(Checkpoint.Cursor cursor) {
         sources.add(new Source(() -> {
             Row row = cursor.next();
-            return row == null || (row.key()[0] & 0xFF) == Store.OWN_SPACE
+            return row == null || (row.key()[0] & 0xFF) == ReplicaRows.OWN_SPACE
                     ? null
                     : new Cell(row.key(), row.value(), false);
         }));

@@ -7,10 +7,10 @@ import java.util.Arrays;
 
 /**
  * How a small row lies among others in an array, where it costs no object and the collector never visits it: a header
- * with two flags and two lengths, the key, and the value. This form is never stored.
+ * with two flags and two lengths, the key, and the value.
  */
 final class PackedRow {
-    private static final VarHandle HEADER = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle HEADER = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int HEADER_BYTES = Integer.BYTES;
     private static final int DELETED = 1;
     private static final int FRESH = 2;
@@ -27,7 +27,7 @@ final class PackedRow {
     /** The cell must take less than 32 KiB. */
     static void write(byte[] rows, int at, Cell cell, boolean isFresh) {
         int flags = (cell.isDeletion() ? DELETED : 0) | (isFresh ? FRESH : 0);
-        setHeader(rows, at, flags | cell.keyLength() << KEY_SHIFT | cell.valueLength() << VALUE_SHIFT);
+        HEADER.set(rows, at, flags | cell.keyLength() << KEY_SHIFT | cell.valueLength() << VALUE_SHIFT);
         System.arraycopy(cell.keys, cell.keyFrom, rows, at + HEADER_BYTES, cell.keyLength());
         if (cell.values != null) {
             System.arraycopy(
@@ -36,7 +36,12 @@ final class PackedRow {
     }
 
     static Cell read(byte[] rows, int at) {
-        Cell cell = new Cell(rows, at + HEADER_BYTES, keyEnd(rows, at), isFresh(rows, at));
+        return read(rows, at, new Cell());
+    }
+
+    /** Returns the cell that it is given. */
+    static Cell read(byte[] rows, int at, Cell cell) {
+        cell.setKey(rows, at + HEADER_BYTES, keyEnd(rows, at), isFresh(rows, at));
         if ((header(rows, at) & DELETED) == 0) {
             cell.setValue(rows, cell.keyTo, at + size(rows, at));
         }
@@ -58,10 +63,6 @@ final class PackedRow {
 
     static int header(byte[] rows, int at) {
         return (int) HEADER.get(rows, at);
-    }
-
-    static void setHeader(byte[] rows, int at, int header) {
-        HEADER.set(rows, at, header);
     }
 
     private static int keyEnd(byte[] rows, int at) {

@@ -42,7 +42,6 @@ final class RocksCheckpoint implements Checkpoint {
     /** A space with this much to write gets a file of its own, which seldom overlaps others if it is a queue. */
     private static final long OWN_FILE_BYTES = 2 << 20;
 
-    private static final int WARM_ROW_BYTES = 16 << 10;
     private static final long READ_AHEAD_BYTES =
             Math.min(4 << 20, Runtime.getRuntime().maxMemory() / 256);
 
@@ -125,7 +124,7 @@ final class RocksCheckpoint implements Checkpoint {
                     .toList();
             for (int number = 0; number < runs.size(); number++) {
                 writeTable(files.get(number), runs.get(number));
-                warm(Path.of(files.get(number)), runs.get(number).size());
+                warm(Path.of(files.get(number)));
             }
             database.ingestExternalFile(files, ingesting);
             readAhead.forget();
@@ -216,11 +215,9 @@ final class RocksCheckpoint implements Checkpoint {
     }
 
     /** RocksDB drops a table from the system's cache as it builds it, and each later read would wait for the disk. */
-    private static void warm(Path file, int rows) {
+    private static void warm(Path file) {
         try (InputStream in = Files.newInputStream(file)) {
-            if (Files.size(file) / rows < WARM_ROW_BYTES) {
-                in.transferTo(OutputStream.nullOutputStream());
-            }
+            in.transferTo(OutputStream.nullOutputStream());
         } catch (IOException e) {
             throw new UncheckedIOException("cannot read " + file + ": " + e, e);
         }

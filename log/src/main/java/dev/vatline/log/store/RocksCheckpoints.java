@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -20,6 +21,12 @@ import org.rocksdb.Options;
 public final class RocksCheckpoints implements Checkpoints {
     private static final long CACHE_BYTES = 64 << 20;
     private static final int READ_BYTES = 256 << 10;
+
+    /**
+     * Each write spans nearly all keys, so compaction by levels would rewrite the whole database every few checkpoints.
+     * Runs of like size are merged instead, once there are this many.
+     */
+    private static final int SORTED_RUNS = 8;
 
     private static @Nullable Options shared;
 
@@ -70,7 +77,8 @@ public final class RocksCheckpoints implements Checkpoints {
         return new Options()
                 .setTableFormatConfig(tables)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setLevelCompactionDynamicLevelBytes(true)
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setLevel0FileNumCompactionTrigger(SORTED_RUNS)
                 .setWriteBufferSize(1 << 20)
                 .setBytesPerSync(1 << 20)
                 .setMaxBackgroundJobs(4)

@@ -17,10 +17,11 @@ final class RowArena {
 
     private static final int SLOT_STEP_BYTES = 16;
     private static final int LARGEST_SLOT_BYTES = 1024;
-    private static final int NO_SLOT = -1;
 
-    /** For each size, a free slot. Its header is the address of the next. */
-    private final int[] freeSlots = new int[LARGEST_SLOT_BYTES / SLOT_STEP_BYTES + 1];
+    /** For each size, a stack of free slots. A linked list through the slots would miss the processor's cache at each one. */
+    private final int[][] freeSlots = new int[LARGEST_SLOT_BYTES / SLOT_STEP_BYTES + 1][0];
+
+    private final int[] freeCounts = new int[freeSlots.length];
 
     /** These keep the value that they were given. The address of one is the complement of its index. */
     private final List<@Nullable Cell> large = new ArrayList<>();
@@ -36,7 +37,6 @@ final class RowArena {
     RowArena(SlabPool pool, long expectedBytes) {
         this.pool = pool;
         this.expectedBytes = expectedBytes;
-        Arrays.fill(freeSlots, NO_SLOT);
     }
 
     /** A copy that is only to be read. */
@@ -84,15 +84,22 @@ final class RowArena {
             return;
         }
         int steps = Math.ceilDiv(PackedRow.size(chunk(address), offset(address)), SLOT_STEP_BYTES);
-        PackedRow.setHeader(chunk(address), offset(address), freeSlots[steps]);
-        freeSlots[steps] = address;
+        if (freeCounts[steps] == freeSlots[steps].length) {
+            freeSlots[steps] = Arrays.copyOf(freeSlots[steps], Math.max(1, 2 * freeCounts[steps]));
+        }
+        freeSlots[steps][freeCounts[steps]++] = address;
     }
 
     /** It is good until its address is removed. */
     Cell cell(int address) {
+        return cell(address, new Cell());
+    }
+
+    /** As {@link #cell(int)}, but a small row is read into a spare cell. */
+    Cell cell(int address, Cell spare) {
         return address < 0
                 ? Objects.requireNonNull(large.get(~address))
-                : PackedRow.read(chunk(address), offset(address));
+                : PackedRow.read(chunk(address), offset(address), spare);
     }
 
     boolean isFresh(int address) {
@@ -112,16 +119,14 @@ final class RowArena {
     }
 
     private int takeSlot(int steps) {
-        int address = freeSlots[steps];
-        if (address != NO_SLOT) {
-            freeSlots[steps] = PackedRow.header(chunk(address), offset(address));
-            return address;
+        if (freeCounts[steps] > 0) {
+            return freeSlots[steps][--freeCounts[steps]];
         }
         int slotBytes = steps * SLOT_STEP_BYTES;
         if (lastChunkBytes + slotBytes > chunks[chunks.length - 1].length) {
             grow();
         }
-        address = (chunks.length - 1) << OFFSET_BITS | lastChunkBytes / SLOT_STEP_BYTES;
+        int address = (chunks.length - 1) << OFFSET_BITS | lastChunkBytes / SLOT_STEP_BYTES;
         lastChunkBytes += slotBytes;
         packedBytes += slotBytes;
         return address;

@@ -1,8 +1,8 @@
 package dev.vatline.log.store;
 
+import dev.vatline.base.Rows.Row;
 import dev.vatline.log.LogTuning;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +23,27 @@ public final class SavedRows {
         return new SavedRows(null, origin, ResidentRows.NONE);
     }
 
-    /** Reads the resident rows. If a replica with a larger heap wrote too many, they all stop being resident. Blocks. */
+    /** Reads the resident rows. If a replica with a larger heap wrote too many, some stop being resident. Blocks. */
     public static SavedRows load(Checkpoint checkpoint, Mark mark, LogTuning tuning) {
-        ResidentRows resident =
-                mark.runs().isSpilling() ? null : readResident(checkpoint, mark, tuning.residentBytes());
-        return resident != null
-                ? new SavedRows(checkpoint, mark, resident)
-                : new SavedRows(checkpoint, spill(checkpoint, mark, tuning.overlayBytes()), ResidentRows.NONE);
+        Mark current = mark;
+        List<RowPage> pages = new ArrayList<>();
+        long bytes = 0;
+        try (Checkpoint.Cursor cursor = checkpoint.scanAll(new byte[] {(byte) ReplicaRows.OWN_SPACE})) {
+            for (Row row = cursor.next(); row != null; row = cursor.next()) {
+                pages.add(new RowPage(row.key(), row.value()));
+                bytes += pages.getLast().sizeBytes();
+                if (bytes > tuning.residentBytes()) {
+                    current = Spill.of(pages, checkpoint, current, tuning);
+                    pages.clear();
+                    bytes = 0;
+                }
+            }
+        }
+        if (pages.size() != current.pages()) {
+            throw new DamageException("the checkpoint has %d pages of resident rows, and should have %d"
+                    .formatted(pages.size(), current.pages()));
+        }
+        return new SavedRows(checkpoint, current, ResidentRows.of(pages));
     }
 
     /** The checkpoint, if a space may have rows there that are not resident. */
@@ -51,47 +65,5 @@ public final class SavedRows {
 
     boolean hasSpace(int space) {
         return mark.spaces().get(space) || !resident.space(space).isEmpty();
-    }
-
-    /** Null if they do not fit. */
-    private static @Nullable ResidentRows readResident(Checkpoint checkpoint, Mark mark, long mostBytes) {
-        ResidentRows resident = ResidentRows.NONE;
-        Merge rows = mark.runs().read(checkpoint);
-        RowPage.Builder pages = new RowPage.Builder(new SlabPool(), mark.runs().sizeBytes() / 2);
-        long bytes = 0;
-        for (Cell row = rows.nextRow(); row != null; ) {
-            int space = row.space();
-            for (; row != null && row.space() == space; row = rows.nextRow()) {
-                bytes += PackedRow.sizeOf(row);
-                if (bytes > mostBytes) {
-                    return null;
-                }
-                pages.add(row);
-            }
-            resident = resident.with(space, new SortedRows(pages.finish()));
-        }
-        return resident;
-    }
-
-    /** The runs stay until the last write, and the first says that this must be finished, so a crash does no harm. */
-    private static Mark spill(Checkpoint checkpoint, Mark mark, long stepBytes) {
-        checkpoint.write(
-                List.of(mark.with(mark.spaces(), mark.runs().spilling()).toCell()));
-        BitSet spaces = (BitSet) mark.spaces().clone();
-        Merge rows = mark.runs().read(checkpoint);
-        for (Cell row = rows.nextRow(); row != null; ) {
-            List<Cell> step = new ArrayList<>();
-            for (long bytes = 0; row != null && bytes < stepBytes; row = rows.nextRow()) {
-                step.add(row);
-                spaces.set(row.space());
-                bytes += Cell.HEAP_BYTES + PackedRow.sizeOf(row);
-            }
-            checkpoint.write(step);
-        }
-        List<Cell> writes = new ArrayList<>();
-        Mark spilled = mark.with(spaces, mark.runs().clear(writes));
-        writes.addFirst(spilled.toCell());
-        checkpoint.write(writes);
-        return spilled;
     }
 }

@@ -1,7 +1,7 @@
 package dev.vatline.log.store;
 
 import dev.vatline.base.Rows.Row;
-import dev.vatline.log.file.Scope;
+import dev.vatline.log.file.DiskScope;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -15,13 +15,13 @@ public final class Scrub {
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long ROUND_NANOS = TimeUnit.DAYS.toNanos(1);
 
-    private final Scope scope;
-    private final Store store;
+    private final DiskScope scope;
+    private final ReplicaRows store;
     private byte[] nextKey = Mark.KEY;
     private long dueNanos;
     private boolean isReading;
 
-    public Scrub(Scope scope, Store store) {
+    public Scrub(DiskScope scope, ReplicaRows store) {
         this.scope = scope;
         this.store = store;
         this.dueNanos = scope.nowNanos() + (store.checkpoint() == null ? ROUND_NANOS : 0);

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.stream.Stream;
 
 /**
- * The arrays that one replica's packed rows lie in. Many rows get slabs, which fill a region of the collector each and are
+ * The arrays that one replica's {@linkplain Layer layers} lie in. Many rows get slabs, which fill a region of the collector each and are
  * used again after a checkpoint. So they are never copied in a pause, and leave no garbage in the old generation.
  */
 final class SlabPool {
@@ -17,15 +17,15 @@ final class SlabPool {
     private final ArrayDeque<byte[]> spare = new ArrayDeque<>();
 
     /** An array for some of about this many bytes. It may hold anything. */
-    synchronized byte[] take(long expectedBytes) {
+    byte[] take(long expectedBytes) {
         if (expectedBytes < 2L * SLAB_BYTES) {
             return new byte[SMALL_BYTES];
         }
         return spare.isEmpty() ? new byte[SLAB_BYTES] : spare.remove();
     }
 
-    /** Takes arrays that nothing reads any more, in place of those that were not needed since the last time. */
-    synchronized void refill(Stream<byte[]> arrays) {
+    /** Replaces the spare arrays with these, which nothing may read any more. */
+    void refill(Stream<byte[]> arrays) {
         spare.clear();
         arrays.filter(array -> array.length == SLAB_BYTES).distinct().forEach(spare::add);
     }

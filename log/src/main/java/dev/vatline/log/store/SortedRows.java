@@ -2,20 +2,13 @@ package dev.vatline.log.store;
 
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One space of the {@link ResidentRows}. It never changes. */
 final class SortedRows implements Iterable<Cell> {
-    static final SortedRows EMPTY = new SortedRows(new RowPage[0]);
-
-    /** Decides what a change leaves in the place of a row. */
-    interface Replacement {
-        /** Null stands for no row. */
-        @Nullable
-        Cell of(@Nullable Cell old, Cell change);
-    }
+    static final SortedRows EMPTY = new SortedRows(List.of());
 
     private final RowPage[] pages;
     private final long sizeBytes;
@@ -23,11 +16,11 @@ final class SortedRows implements Iterable<Cell> {
     /** Two {@linkplain Cell#keyWord words} of each page's first key. Finding a page then seldom reads any. */
     private final long[] firstWords;
 
-    SortedRows(RowPage[] pages) {
-        this.pages = pages;
-        this.sizeBytes = Arrays.stream(pages).mapToLong(RowPage::sizeBytes).sum();
-        this.firstWords = new long[2 * pages.length];
-        Arrays.setAll(firstWords, index -> pages[index / 2].row(0).keyWord(index % 2));
+    SortedRows(List<RowPage> pages) {
+        this.pages = pages.toArray(RowPage[]::new);
+        this.sizeBytes = pages.stream().mapToLong(RowPage::sizeBytes).sum();
+        this.firstWords = new long[2 * pages.size()];
+        Arrays.setAll(firstWords, index -> pages.get(index / 2).firstKey().keyWord(index % 2));
     }
 
     boolean isEmpty() {
@@ -38,8 +31,8 @@ final class SortedRows implements Iterable<Cell> {
         return sizeBytes;
     }
 
-    Stream<byte[]> slabs() {
-        return Arrays.stream(pages).map(RowPage::slab);
+    List<RowPage> pages() {
+        return Arrays.asList(pages);
     }
 
     @Nullable
@@ -57,37 +50,46 @@ final class SortedRows implements Iterable<Cell> {
         if (isEmpty()) {
             return iterator();
         }
-        int firstPage = pageOf(from);
-        int lastPage = to.space() == from.space() ? pageOf(to) : pages.length - 1;
-        return new Walk(firstPage, rowsBefore(firstPage, from), lastPage, rowsBefore(lastPage, to), descending);
+        int first = pageOf(from);
+        int last = to.space() == from.space() ? pageOf(to) : pages.length - 1;
+        return new Walk(first, pages[first].rowsBefore(from), last, pages[last].rowsBefore(to), descending);
     }
 
     /**
-     * Shares no page with these rows, so that their slabs can be used again.
+     * Shares with these rows the pages that do not change.
      *
      * @param changes in order
      */
-    SortedRows with(Cell[] changes, Replacement replacement, RowPage.Builder out) {
+    SortedRows with(List<Cell> changes, PageBuilder.Replacement replacement, PageBuilder out) {
         int next = 0;
         for (int number = 0; number < pages.length; number++) {
-            RowPage page = pages[number];
-            int copied = 0;
-            for (; next < changes.length && belongsBefore(number + 1, changes[next]); next++) {
-                int found = page.search(changes[next], copied);
-                out.add(page, copied, found < 0 ? ~found : found);
-                copied = found < 0 ? ~found : found + 1;
-                addIfAny(out, replacement.of(found < 0 ? null : page.row(found), changes[next]));
+            int first = next;
+            Cell following = number + 1 < pages.length ? pages[number + 1].firstKey() : null;
+            while (next < changes.size()
+                    && (following == null || changes.get(next).compareTo(following) < 0)) {
+                next++;
             }
-            out.add(page, copied, page.count());
+            out.add(pages[number], changes.subList(first, next), replacement);
         }
-        for (; next < changes.length; next++) {
-            addIfAny(out, replacement.of(null, changes[next]));
-        }
+        out.merge(null, changes.subList(next, changes.size()), replacement);
         return new SortedRows(out.finish());
     }
 
-    private boolean belongsBefore(int page, Cell key) {
-        return page == pages.length || pages[page].startsAfter(key);
+    /** Adds, in order, the writes that turn a checkpoint with the pages of {@code before} into one with these. */
+    @SuppressWarnings("ReferenceEquality")
+    void addWritesSince(SortedRows before, List<Cell> writes) {
+        for (int old = 0, now = 0; old < before.pages.length || now < pages.length; ) {
+            int order = old == before.pages.length
+                    ? 1
+                    : now == pages.length ? -1 : before.pages[old].firstKey().compareTo(pages[now].firstKey());
+            if (order < 0) {
+                writes.add(before.pages[old].stored().deletion());
+            } else if (order > 0 || before.pages[old] != pages[now]) {
+                writes.add(pages[now].stored());
+            }
+            old += order <= 0 ? 1 : 0;
+            now += order >= 0 ? 1 : 0;
+        }
     }
 
     /** The last page that does not start after a key of this space, or else the first. */
@@ -100,24 +102,13 @@ final class SortedRows implements Iterable<Cell> {
             int order = firstWords[2 * middle] != first
                     ? Long.compareUnsigned(firstWords[2 * middle], first)
                     : Long.compareUnsigned(firstWords[2 * middle + 1], second);
-            if (order > 0 || (order == 0 && pages[middle].startsAfter(key))) {
+            if (order > 0 || (order == 0 && pages[middle].firstKey().compareTo(key) > 0)) {
                 high = middle - 1;
             } else {
                 low = middle;
             }
         }
         return low;
-    }
-
-    private int rowsBefore(int page, Cell key) {
-        int found = pages[page].search(key, 0);
-        return found < 0 ? ~found : found;
-    }
-
-    private static void addIfAny(RowPage.Builder out, @Nullable Cell row) {
-        if (row != null) {
-            out.add(row);
-        }
     }
 
     /** Takes rows from one end of a range. Each end is a page, and how many of its rows come before. */

@@ -1,7 +1,7 @@
 package dev.vatline.log.store;
 
 import dev.vatline.base.Rows.Row;
-import dev.vatline.log.file.Scope;
+import dev.vatline.log.file.DiskScope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +14,7 @@ public final class View {
     /** What a row costs the heap besides its bytes. */
     private static final int ROW_BYTES = 64;
 
-    private final Scope scope;
+    private final DiskScope scope;
     private final List<Layer> layers;
     private final ResidentRows resident;
     private final Checkpoint.@Nullable Cursor cursor;
@@ -28,7 +28,7 @@ public final class View {
      *
      * @param layers the topmost first. None of them may change.
      */
-    View(Scope scope, List<Layer> layers, SavedRows saved) {
+    View(DiskScope scope, List<Layer> layers, SavedRows saved) {
         this.scope = scope;
         this.layers = layers;
         this.resident = saved.resident;
@@ -80,7 +80,8 @@ public final class View {
         Merge all = new Merge(false);
         for (Layer layer : layers) {
             all.add(Merge.oneAfterAnother(
-                    Store.SPACES, space -> Arrays.asList(layer.sorted(space)).iterator()));
+                    ReplicaRows.SPACES,
+                    space -> Arrays.asList(layer.sorted(space)).iterator()));
         }
         all.add(resident.iterator());
         if (cursor != null) {

@@ -24,7 +24,7 @@ final class MemoryGroup {
     /** Each entry that any replica has taken for committed, and the term in which that first happened. */
     private final List<Commit> commits = new ArrayList<>();
 
-    private record Commit(Entry entry, int term) {}
+    private record Commit(LogEntry entry, int term) {}
 
     MemoryGroup(int founderCount, int replicaCount, RandomGenerator random) {
         List<Integer> founders = IntStream.rangeClosed(1, founderCount).boxed().toList();
@@ -94,14 +94,14 @@ final class MemoryGroup {
         LeaderState leading = raft.leading();
         long changed = log.members().index();
         require(
-                changed <= log.base().index() || log.entry(changed).kind() == Entry.Kind.MEMBERS,
+                changed <= log.base().index() || log.entry(changed).kind() == LogEntry.Kind.MEMBERS,
                 "the members name an entry that is not theirs");
         // A lone voter that crashes before its term is synced has shown that term to nobody.
         if (leading != null && replica.isPledgeSynced()) {
             require(leaders.computeIfAbsent(raft.term(), _ -> leading).equals(leading), "a term has two leaders");
         }
-        for (long index = Position.ORIGIN.index() + 1; index <= raft.commitIndex(); index++) {
-            int offset = Math.toIntExact(index - Position.ORIGIN.index() - 1);
+        for (long index = LogPosition.ORIGIN.index() + 1; index <= raft.commitIndex(); index++) {
+            int offset = Math.toIntExact(index - LogPosition.ORIGIN.index() - 1);
             if (offset == commits.size()) {
                 commits.add(new Commit(log.entry(index), raft.term()));
             }
@@ -112,7 +112,7 @@ final class MemoryGroup {
         }
     }
 
-    private static boolean holds(Log log, Entry entry) {
+    private static boolean holds(Log log, LogEntry entry) {
         return entry.index() <= log.base().index()
                 || (entry.index() <= log.lastIndex() && log.entry(entry.index()).equals(entry));
     }

@@ -21,7 +21,7 @@ final class MemoryReplica implements Persistence, ElectionRules {
     boolean hasRoom = true;
     boolean mayStand = true;
     boolean mayWin = true;
-    Position floor = Position.ORIGIN;
+    LogPosition floor = LogPosition.ORIGIN;
     List<Integer> standIns = List.of();
     int packetBytes = Integer.MAX_VALUE;
     long writeNanos;
@@ -33,14 +33,14 @@ final class MemoryReplica implements Persistence, ElectionRules {
     private final List<Runnable> waiters = new ArrayList<>();
     private Pledge pledge = new Pledge(0, Raft.NOBODY, false);
     private Pledge syncedPledge = pledge;
-    private long syncedIndex = Position.ORIGIN.index();
+    private long syncedIndex = LogPosition.ORIGIN.index();
     private long recordedCommit = syncedIndex;
 
     MemoryReplica(int id, List<Integer> founders, Peers peers, RandomGenerator random) {
         this.id = id;
         this.peers = peers;
         this.random = random;
-        this.log = new Log(Position.ORIGIN, Members.founders(founders));
+        this.log = new Log(LogPosition.ORIGIN, Members.founders(founders));
         restart();
     }
 
@@ -78,7 +78,7 @@ final class MemoryReplica implements Persistence, ElectionRules {
         if (!isStalled) {
             sync();
         }
-        raft.acknowledge(hasRoom, () -> new Readiness(raft.mayStand(), 0, 0));
+        raft.acknowledge(hasRoom, () -> new Readiness(raft.mayStand(), 0, 0, 0));
         for (FollowerProgress follower : followers()) {
             while (follower.hasEntriesToSend()) {
                 follower.sendEntries(packetBytes);
@@ -115,7 +115,7 @@ final class MemoryReplica implements Persistence, ElectionRules {
     }
 
     @Override
-    public void append(Entry entry) {
+    public void append(LogEntry entry) {
         if (entry.index() <= log.lastIndex()) {
             waiters.clear();
         }
@@ -159,7 +159,7 @@ final class MemoryReplica implements Persistence, ElectionRules {
     }
 
     @Override
-    public boolean mayBack(Position last) {
+    public boolean mayBack(LogPosition last) {
         return !last.isBehind(floor);
     }
 

@@ -12,8 +12,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class PacketsTest {
-    private static final Position POSITION = new Position(300, 4);
-    private static final Members MEMBERS = new Members(302, List.of(1, 2, 700), List.of(4));
+    private static final LogPosition POSITION = new LogPosition(300, 4);
+    private static final Members MEMBERS = new Members(302, List.of(1, 2, 9, 700), List.of(4), 2);
 
     private static final List<Message> MESSAGES = List.of(
             new Message.Append(
@@ -23,20 +23,20 @@ final class PacketsTest {
                     299,
                     250,
                     List.of(
-                            new Entry(301, 4, Entry.Kind.BATCH, new byte[] {1, 2, 3}),
-                            new Entry(
+                            new LogEntry(301, 4, LogEntry.Kind.BATCH, new byte[] {1, 2, 3}),
+                            new LogEntry(
                                     302,
                                     5,
-                                    Entry.Kind.MEMBERS,
+                                    LogEntry.Kind.MEMBERS,
                                     MEMBERS.encode(new Encoder()).finish()))),
-            new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, 12, -7)),
-            new Message.Release(new Position(302, 5), -7, List.of(new byte[] {1, 2}, new byte[0])),
+            new Message.Appended(5, 2, 302, 301, new Message.Readiness(true, 12, -7, 3)),
+            new Message.Release(new LogPosition(302, 5), -7, List.of(new byte[] {1, 2}, new byte[0])),
             new Message.Mismatch(5, 2, 300, 17),
             new Message.Canvass(6, Message.Round.HANDOVER, POSITION),
             new Message.Ballot(6, true, false),
             new Message.TakeOver(5, POSITION),
             new Message.Ask(-77),
-            new Message.Answer(-77, 5, POSITION, Position.ORIGIN, true, false, true, MEMBERS, List.of(1, 2)),
+            new Message.Answer(-77, 5, POSITION, LogPosition.ORIGIN, true, false, true, MEMBERS, List.of(1, 2), 9),
             new Message.SnapshotPart(5, 3, 9, true, new byte[] {8}),
             new Message.SnapshotProgress(5, 3, 10));
 

@@ -34,6 +34,30 @@ final class PartitionsTest {
         assertThat(rivalsElected > 0).as("some rival won").isEqualTo(voters > 1);
     }
 
+    /** Replica 4 takes the place of another. The splits come as it is promoted, or as any voter then leaves. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void soDoesEveryChangeToAndFromASharedVote(int replaced) {
+        for (int leaver = 1; leaver <= 4; leaver++) {
+            for (int rival = 2; rival <= 4; rival++) {
+                for (int split = 0; split < 64; split++) {
+                    MemoryGroup group = founded(3);
+                    MemoryReplica old = group.replica(1);
+                    change(group, old, 4, true);
+                    group.settle();
+                    if (leaver > 1) {
+                        change(group, old, 4, true, replaced);
+                        group.settle();
+                        assertThat(old.log().members().replaced()).isEqualTo(replaced);
+                    }
+                    split(group, split / 8);
+                    change(group, old, leaver == 1 ? 4 : leaver, leaver == 1, replaced);
+                    contest(group, rival, split % 8);
+                }
+            }
+        }
+    }
+
     @Test
     void anyOrderOfPacketsSyncsCrashesAndChangesIsSafe() {
         long commits = 0;
@@ -56,18 +80,29 @@ final class PartitionsTest {
     /** Change 0 adds the learner, and 1 promotes it. Any other removes that replica. Returns whether the rival won. */
     private static boolean run(int voters, int change, int rivalId, int firstSplit, int secondSplit) {
         int newcomer = voters + 1;
-        MemoryGroup group = new MemoryGroup(voters, newcomer, new SplittableRandom(1));
+        MemoryGroup group = founded(voters);
         MemoryReplica old = group.replica(1);
-        MemoryReplica rival = group.replica(rivalId);
-        group.elect(old);
-        group.act(old, () -> {});
-        group.settle();
         if (change > 0) {
             change(group, old, newcomer, true);
             group.settle();
         }
         split(group, firstSplit);
         change(group, old, change <= 1 ? newcomer : change, change <= 1);
+        return contest(group, rivalId, secondSplit);
+    }
+
+    /** Replica 1 leads, and one replica is not a member. */
+    private static MemoryGroup founded(int voters) {
+        MemoryGroup group = new MemoryGroup(voters, voters + 1, new SplittableRandom(1));
+        group.elect(group.replica(1));
+        group.act(group.replica(1), () -> {});
+        group.settle();
+        return group;
+    }
+
+    private static boolean contest(MemoryGroup group, int rivalId, int secondSplit) {
+        MemoryReplica old = group.replica(1);
+        MemoryReplica rival = group.replica(rivalId);
         group.settle();
         group.elect(rival);
         boolean didRivalWin = rival.raft.leading() != null;
@@ -96,7 +131,9 @@ final class PartitionsTest {
             case 3 -> group.act(replica, replica::sync);
             case 4, 5 -> group.elect(replica);
             case 6, 7 -> group.replicas.forEach(each -> propose(group, each));
-            case 8, 9 -> group.replicas.forEach(each -> change(group, each, replica.id, random.nextBoolean()));
+            case 8, 9 ->
+                group.replicas.forEach(
+                        each -> change(group, each, replica.id, random.nextBoolean(), random.nextInt(1, 6)));
             case 10, 11 -> group.replicas.forEach(each -> group.act(each, each.raft::tick));
             case 12 -> group.settle();
             default -> {
@@ -117,12 +154,16 @@ final class PartitionsTest {
     private static void propose(MemoryGroup group, MemoryReplica replica) {
         LeaderState leading = replica.raft.leading();
         if (leading != null) {
-            group.act(replica, () -> leading.propose(Entry.Kind.BATCH, new byte[1]));
+            group.act(replica, () -> leading.propose(LogEntry.Kind.BATCH, new byte[1]));
         }
     }
 
     /** Takes a member one step in or out, if the replica leads and may. */
     private static void change(MemoryGroup group, MemoryReplica replica, int member, boolean isInward) {
+        change(group, replica, member, isInward, Raft.NOBODY);
+    }
+
+    private static void change(MemoryGroup group, MemoryReplica replica, int member, boolean isInward, int inPlaceOf) {
         LeaderState leading = replica.raft.leading();
         Members members = replica.log().members();
         if (leading == null || !leading.mayChangeMembers() || member == replica.id) {
@@ -134,7 +175,7 @@ final class PartitionsTest {
             } else if (!isInward) {
                 leading.remove(member);
             } else if (members.learners().contains(member)) {
-                leading.promote(member);
+                leading.promote(member, members.voters().contains(inPlaceOf) ? inPlaceOf : Raft.NOBODY);
             }
         });
     }

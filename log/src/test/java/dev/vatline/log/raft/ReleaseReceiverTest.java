@@ -17,7 +17,7 @@ class ReleaseReceiverTest {
     private final List<byte[]> released = new ArrayList<>();
     private final ReleaseReceiver receiver =
             new ReleaseReceiver(disk, new SplittableRandom(2), (_, packet) -> released.add(packet));
-    private final Position batch = new Position(disk.log().lastIndex() + 1, 2);
+    private final LogPosition batch = new LogPosition(disk.log().lastIndex() + 1, 2);
 
     @Test
     void aPacketWaitsForItsBatchAndThenForTheSync() {
@@ -61,7 +61,7 @@ class ReleaseReceiverTest {
     }
 
     private void appendBatch() {
-        disk.append(new Entry(batch.index(), batch.term(), Entry.Kind.BATCH, new byte[1]));
+        disk.append(new LogEntry(batch.index(), batch.term(), LogEntry.Kind.BATCH, new byte[1]));
     }
 
     private void sync() {

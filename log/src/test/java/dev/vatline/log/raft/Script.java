@@ -33,7 +33,7 @@ final class Script {
     };
 
     private final List<String> output = new ArrayList<>();
-    private final Map<String, Entry> presets = new HashMap<>();
+    private final Map<String, LogEntry> presets = new HashMap<>();
     private MemoryGroup group;
 
     /** Commands are separated by semicolons. */
@@ -95,7 +95,7 @@ final class Script {
             case "heard" -> output.add(replica.electionMessages + " election messages");
             case "term" -> raft.receive(Raft.NOBODY, new Mismatch(number, 0, 1, 1));
             case "heartbeat" -> {
-                Position previous = new Position(numbers.get(2), numbers.get(3));
+                LogPosition previous = new LogPosition(numbers.get(2), numbers.get(3));
                 raft.receive(number, new Append(numbers.get(1), 1, previous, 1, 1, List.of()));
             }
             case "restart" -> replica.restart();
@@ -107,12 +107,13 @@ final class Script {
             case "full" -> replica.hasRoom = lastWord.equals("off");
             case "retire" -> replica.mayStand = lastWord.equals("off");
             case "withhold" -> replica.mayWin = lastWord.equals("off");
-            case "floor" -> replica.floor = new Position(number, numbers.getLast());
+            case "floor" -> replica.floor = new LogPosition(number, numbers.getLast());
             case "stand-ins" -> replica.standIns = numbers;
-            case "packet" -> replica.packetBytes = number * (Entry.OVERHEAD_BYTES + 1);
-            case "propose" -> LongStream.range(0, number).forEach(_ -> leading.propose(Entry.Kind.BATCH, new byte[1]));
+            case "packet" -> replica.packetBytes = number * (LogEntry.OVERHEAD_BYTES + 1);
+            case "propose" ->
+                LongStream.range(0, number).forEach(_ -> leading.propose(LogEntry.Kind.BATCH, new byte[1]));
             case "add" -> leading.addLearner(number);
-            case "promote" -> leading.promote(number);
+            case "promote" -> leading.promote(number, Raft.NOBODY);
             case "remove" -> leading.remove(number);
             case "guests" -> leading.setGuests(numbers);
             case "hand-over" -> leading.handOverTo(number);
@@ -134,7 +135,7 @@ final class Script {
         for (int term : terms) {
             long index = replica.log().lastIndex() + 1;
             replica.append(presets.computeIfAbsent(
-                    index + "@" + term, _ -> new Entry(index, term, Entry.Kind.BATCH, new byte[1])));
+                    index + "@" + term, _ -> new LogEntry(index, term, LogEntry.Kind.BATCH, new byte[1])));
         }
         replica.setPledge(new Pledge(terms.getLast(), Raft.NOBODY, false));
     }
@@ -179,22 +180,22 @@ final class Script {
                                 show(append.previous()),
                                 append.commitIndex(),
                                 Arrays.toString(append.entries().stream()
-                                        .mapToInt(Entry::term)
+                                        .mapToInt(LogEntry::term)
                                         .toArray()));
             case Appended(int term, int epoch, long matched, long synced, var _) ->
                 "appended t%d e%d, matched %d, synced %d".formatted(term, epoch, matched, synced);
             case Mismatch(int term, int epoch, long index, long suggested) ->
                 "mismatch t%d e%d at %d, try %d".formatted(term, epoch, index, suggested);
-            case Canvass(int term, var round, Position last) ->
+            case Canvass(int term, var round, LogPosition last) ->
                 "%s? t%d, last %s".formatted(round.name().toLowerCase(Locale.ROOT), term, show(last));
             case Ballot(int term, boolean isPoll, boolean isGranted) ->
                 "%s %s t%d".formatted(isPoll ? "poll" : "vote", isGranted ? "yes" : "no", term);
-            case TakeOver(int term, Position last) -> "take over t%d, last %s".formatted(term, show(last));
+            case TakeOver(int term, LogPosition last) -> "take over t%d, last %s".formatted(term, show(last));
             default -> throw new AssertionError(message);
         };
     }
 
-    private static String show(Position position) {
+    private static String show(LogPosition position) {
         return position.index() + "@" + position.term();
     }
 }

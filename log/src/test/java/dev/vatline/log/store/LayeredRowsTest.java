@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.base.Rows.Row;
 import dev.vatline.log.LogTuning;
-import dev.vatline.log.file.Scope;
-import dev.vatline.log.raft.Position;
+import dev.vatline.log.file.DiskScope;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,12 +37,13 @@ final class LayeredRowsTest {
     private final ArrayDeque<Runnable> offloaded = new ArrayDeque<>();
     private final MapCheckpoint disk = new MapCheckpoint();
     private final NavigableMap<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
-    private Store store = open(1 << 20);
+    private ReplicaRows store = open(1 << 20);
     private BatchApplier applier = new BatchApplier(store);
     private final BatchWriter writer = new BatchWriter(
-            new Store(scope(), SavedRows.none(ORIGIN), () -> disk, LogTuning.DEFAULT, new Random(1), () -> {}), 64);
+            new ReplicaRows(scope(), SavedRows.none(ORIGIN), () -> disk, LogTuning.DEFAULT, new Random(1), () -> {}),
+            64);
     private long loggedBytes;
-    private long index = Position.ORIGIN.index();
+    private long index = LogPosition.ORIGIN.index();
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
@@ -55,7 +56,7 @@ final class LayeredRowsTest {
                 restart(4 << 10 << random.nextInt(8));
             }
             change(random, keys);
-            store.freeze(new Position(++index, 1), ORIGIN.members());
+            store.freeze(new LogPosition(++index, 1), ORIGIN.members());
             change(random, keys);
             store.committed(index);
             // The disk is written before the store hears of it.
@@ -80,11 +81,66 @@ final class LayeredRowsTest {
             }
             if (number % 1000 == 0) {
                 checkpoint();
-                assertThat(disk.bytes()).isLessThan(2 * 10_000 * 40);
+                assertThat(disk.bytes()).isLessThan(10_000 * 8);
             }
         }
         assertThat(disk.reads).isZero();
-        assertThat(disk.writtenRows).isLessThan(300);
+        assertThat(disk.writtenRows).isLessThan(1000);
+    }
+
+    @Test
+    void aCheckpointWritesOnlyThePagesThatChanged() {
+        for (int number = 0; number < 20_000; number++) {
+            write(key(1, number), new byte[30], true);
+        }
+        checkpoint();
+        disk.writtenRows = 0;
+        write(key(1, 10_000), new byte[31], false);
+        checkpoint();
+
+        assertThat(disk.writtenRows).as("the mark and one page").isEqualTo(2);
+    }
+
+    @Test
+    void pagesThatOnlyLoseRowsKeepTheOthersThroughRestarts() {
+        Random random = new Random(1);
+        byte[] usual = randomBytes(random, 40);
+        for (int number = 0; number < 5000; number++) {
+            write(key(1, number), number % 50 == 0 ? randomBytes(random, number % 700) : edited(usual, random), true);
+        }
+        for (int round = 0; round < 30; round++) {
+            checkpoint();
+            if (round % 4 == 0) {
+                restart(1 << 20);
+            }
+            assertThat(readAll(store.view())).isEqualTo(show(expected.entrySet()));
+            for (int count = 0; count < 400; count++) {
+                byte[] key = key(1, random.nextInt(5000));
+                assertThat(store.get(key)).isEqualTo(expected.get(key));
+                write(key, count == 0 ? usual : null, false);
+            }
+            checkScan(random, key(1, random.nextInt(2500)), key(1, random.nextInt(5000)));
+        }
+    }
+
+    @Test
+    void aSpillThatFailsBetweenItsStepsLeavesTheLastCheckpointsRows() {
+        Random random = new Random(1);
+        restart(16 << 10);
+        for (int number = 0; number < 4000; number++) {
+            write(key(1, number), new byte[30], true);
+        }
+        checkpoint();
+        List<String> saved = show(expected.entrySet());
+        for (int number = 0; number < 4000; number += 2) {
+            write(key(1, number), randomBytes(random, 30), false);
+        }
+        disk.writesUntilFailure = 3;
+        assertThatThrownBy(this::checkpoint).isInstanceOf(UncheckedIOException.class);
+
+        offloaded.clear();
+        restart(16 << 10);
+        assertThat(readAll(store.view())).isEqualTo(saved);
     }
 
     @Test
@@ -103,9 +159,7 @@ final class LayeredRowsTest {
     private void fillSlabs(Random random, int checkpoints) {
         for (int round = 0; round < checkpoints; round++) {
             for (int count = 0; count < 15_000; count++) {
-                byte[] value = new byte[random.nextInt(700, 1000)];
-                random.nextBytes(value);
-                write(key(1, random.nextInt(20_000)), value, true);
+                write(key(1, random.nextInt(20_000)), randomBytes(random, random.nextInt(700, 1000)), true);
             }
             checkpoint();
         }
@@ -122,9 +176,10 @@ final class LayeredRowsTest {
 
     @Test
     void aSmallerHeapThatFailsWhileItSpillsLeavesNoRowThatOutlivesItsDeletion() {
+        Random random = new Random(1);
         for (int failingWrite = 0; failingWrite < 5; failingWrite++) {
-            for (int number = 0; number < 1000; number++) {
-                write(key(failingWrite, number), new byte[30], true);
+            for (int number = 0; number < 2000; number++) {
+                write(key(failingWrite, number), randomBytes(random, 30), true);
             }
             checkpoint();
             disk.writesUntilFailure = failingWrite;
@@ -160,7 +215,7 @@ final class LayeredRowsTest {
     }
 
     @Test
-    void aMissingBatchIsDamage() {
+    void aMissingPageIsDamage() {
         write(key(1, 1), new byte[1], true);
         checkpoint();
         disk.rows.pollLastEntry();
@@ -171,8 +226,9 @@ final class LayeredRowsTest {
         int deletionsInTen = random.nextInt(8);
         for (int count = random.nextInt(300); count > 0; count--) {
             byte[] key = randomKey(random, keys);
-            byte[] value = new byte[random.nextInt(random.nextInt(30) == 0 ? 5000 : 100)];
-            random.nextBytes(value);
+            byte[] value = random.nextBoolean()
+                    ? randomBytes(random, random.nextInt(random.nextInt(15) == 0 ? 5000 : 100))
+                    : edited(randomBytes(new Random(keys), 40), random);
             boolean isDeletion = random.nextInt(10) < deletionsInTen;
             byte[] existing = expected.ceilingKey(key);
             if (existing != null && (isDeletion || random.nextInt(3) == 0)) {
@@ -212,7 +268,7 @@ final class LayeredRowsTest {
     }
 
     private void checkpoint() {
-        store.freeze(new Position(++index, 1), ORIGIN.members());
+        store.freeze(new LogPosition(++index, 1), ORIGIN.members());
         store.committed(index);
         finishOffloaded();
     }
@@ -237,18 +293,24 @@ final class LayeredRowsTest {
         applier = new BatchApplier(store);
     }
 
-    private Store open(long overlayBytes) {
+    private ReplicaRows open(long overlayBytes) {
         LogTuning tuning = new LogTuning(overlayBytes, 1 << 20, 1 << 20, 1 << 20, 1 << 10);
         SavedRows saved = disk.rows.isEmpty()
                 ? SavedRows.none(ORIGIN)
                 : SavedRows.load(disk, Objects.requireNonNull(Mark.of(disk)), tuning);
-        return new Store(scope(), saved, () -> disk, tuning, new Random(1), () -> {});
+        return new ReplicaRows(scope(), saved, () -> disk, tuning, new Random(1), () -> {});
     }
 
-    private Scope scope() {
-        return new Scope(new QueueLoop(), failure -> {
+    private DiskScope scope() {
+        return new DiskScope(new QueueLoop(), failure -> {
             throw failure;
         });
+    }
+
+    private static byte[] randomBytes(Random random, int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return bytes;
     }
 
     /** Mostly the same bytes, with a few changed, added or taken out. */

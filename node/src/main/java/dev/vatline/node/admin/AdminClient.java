@@ -6,6 +6,7 @@ import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
+import dev.vatline.platform.Precedence;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.ToNode;
 import java.time.Duration;
@@ -72,7 +73,7 @@ public final class AdminClient implements Administration {
     public CompletableFuture<Optional<FromNode.Outsider>> outsiderAt(Address address) {
         var result = new CompletableFuture<Optional<FromNode.Outsider>>();
         loop.execute(() -> {
-            Connection connection = dialer.dial(address, loop, new Connection.Listener() {
+            Connection connection = dialer.dial(address, Precedence.NODE, loop, new Connection.Listener() {
                 @Override
                 public void received(Connection from, byte[] packet) {
                     result.complete(Optional.ofNullable(
@@ -106,7 +107,7 @@ public final class AdminClient implements Administration {
 
     private void attempt(Pending question) {
         Attempt attempt = new Attempt(question);
-        Connection connection = dialer.dial(attempt.address, loop, attempt);
+        Connection connection = dialer.dial(attempt.address, Precedence.NODE, loop, attempt);
         connection.send(new ToNode.Hello(ToNode.VERSION, "", token, Long.MAX_VALUE).encode());
         loop.schedule(PING_NANOS, () -> attempt.ping(connection));
     }

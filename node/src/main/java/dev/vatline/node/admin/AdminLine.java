@@ -5,6 +5,7 @@ import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
 import dev.vatline.platform.Dialer;
 import dev.vatline.platform.Loop;
+import dev.vatline.platform.Precedence;
 import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.ToNode;
 import java.util.LinkedHashMap;
@@ -31,7 +32,7 @@ public final class AdminLine {
     AdminLine(Loop loop, Dialer dialer, Address address, String token) {
         this.loop = loop;
         loop.execute(() -> {
-            dialled = dialer.dial(address, loop, new Listener());
+            dialled = dialer.dial(address, Precedence.NODE, loop, new Listener());
             dialled.send(new ToNode.Hello(ToNode.VERSION, "", token, Long.MAX_VALUE).encode());
         });
     }

@@ -3,14 +3,16 @@ package dev.vatline.node.admin;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows.Row;
+import dev.vatline.kernel.examine.GraphFact;
 import dev.vatline.kernel.examine.Page;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Placement;
-import dev.vatline.node.telemetry.Span;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.runtime.logging.LogLine;
+import dev.vatline.values.directory.AuditEntry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -50,6 +52,9 @@ public sealed interface AdminReply {
 
     record Tokens(List<Token> tokens) implements AdminReply {}
 
+    /** The next entries of the audit log, or none at its end, and where to go on. */
+    record Entries(List<AuditEntry> entries, long nextMillis, long nextNumber) implements AdminReply {}
+
     record Examined(Page page) implements AdminReply {}
 
     /** The next rows of a kernel's copy, or none at its end. */
@@ -63,23 +68,26 @@ public sealed interface AdminReply {
         }
     }
 
+    /** What a kernel's next rows say of its objects. Parts are numbered from one, and the last has no rows. */
+    record Scanned(long number, int rows, List<GraphFact> facts) implements AdminReply {}
+
     record Chartered(Charter charter) implements AdminReply {}
 
     /** Spans, in the order of their starts. */
-    record Spans(List<Span> spans) implements AdminReply {
+    record Spans(List<TraceSpan> spans) implements AdminReply {
         public static final int MAX_OF_TRACE = 1_000;
         public static final int MAX_REQUESTS = 50;
 
         /** The start of a trace, some outlines, or the newest requests, out of what several loops or nodes have. */
         public static Spans merge(AdminRequest request, List<? extends AdminReply> parts) {
-            List<Span> all = parts.stream()
-                    .flatMap(part -> part instanceof Spans(List<Span> some) ? some.stream() : Stream.empty())
-                    .sorted(Comparator.comparingLong(Span::startMicros))
+            List<TraceSpan> all = parts.stream()
+                    .flatMap(part -> part instanceof Spans(List<TraceSpan> some) ? some.stream() : Stream.empty())
+                    .sorted(Comparator.comparingLong(TraceSpan::startMicros))
                     .toList();
             return new Spans(
                     switch (request) {
                         case AdminRequest.ReadTrace _ -> all.subList(0, Math.min(all.size(), MAX_OF_TRACE));
-                        case AdminRequest.OutlineTraces _ -> Span.outlines(all.stream());
+                        case AdminRequest.OutlineTraces _ -> TraceSpan.outlines(all.stream());
                         default -> all.subList(Math.max(0, all.size() - MAX_REQUESTS), all.size());
                     });
         }
@@ -97,6 +105,8 @@ public sealed interface AdminReply {
             case Spans spans -> Records.write(spans, out.tag(64));
             case RoundTrip(long micros) -> out.tag(65).number(micros);
             case Logs logs -> Records.write(logs, out.tag(96));
+            case Scanned part -> Records.write(part, out.tag(107));
+            case Entries entries -> Records.write(entries, out.tag(104));
             case Done _ -> out.tag(0);
             case Part part -> part.write(out.tag(48));
             case Chartered(Charter charter) -> out.tag(49).bytes(charter.encode());
@@ -138,6 +148,8 @@ public sealed interface AdminReply {
                 case 64 -> Records.read(Spans.class, in);
                 case 65 -> new RoundTrip(in.number());
                 case 96 -> Records.read(Logs.class, in);
+                case 107 -> Records.read(Scanned.class, in);
+                case 104 -> Records.read(Entries.class, in);
                 default -> throw Decoder.unknown("reply to an operator", tag);
             };
         });

@@ -2,16 +2,29 @@ package dev.vatline.node.admin;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.kernel.Kernel;
+import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.examine.Breakage;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.values.directory.AuditEntry;
 import java.util.List;
 
 /** What an operator can ask of a cluster, through any of its nodes. */
 public sealed interface AdminRequest {
+    /** A request that goes into the audit log. A node passes it on inside a {@link Signed}. */
+    sealed interface Change extends AdminRequest {}
+
+    /** A change, and the holder of the token that asked for it. Only a node can send this. */
+    record Signed(String who, Change change) implements AdminRequest {}
+
+    /** Has the keepers store an entry of the audit log. It is safe to repeat. Only a node can send this. */
+    record KeepEntry(AuditEntry entry) implements AdminRequest {}
+
+    /** The keepers' entries of the audit log, from a key on. Gets {@link AdminReply.Entries}. */
+    record ReadEntries(long fromMillis, long fromNumber) implements AdminRequest {}
+
     /** Every node's report. Gets {@link AdminReply.Reports}. */
     record Status() implements AdminRequest {}
 
@@ -20,7 +33,7 @@ public sealed interface AdminRequest {
      *
      * @param reason why they are failed
      */
-    record Decide(int kernel, Action action, long[] ids, String reason) implements AdminRequest {
+    record Decide(int kernel, Action action, long[] ids, String reason) implements Change {
         public static final int MOST_IDS = 1000;
 
         /** Only a failure can be dismissed, and only a parked turn can be failed. */
@@ -33,29 +46,15 @@ public sealed interface AdminRequest {
         public static Decide of(int kernel, Action action, long... ids) {
             return new Decide(kernel, action, ids, "");
         }
-
-        /** Returns how many of them were there to be dealt with. */
-        public int apply(Kernel leader) {
-            int count = 0;
-            for (long id : ids) {
-                boolean isDone = switch (action) {
-                    case RETRY -> leader.retry(id);
-                    case DISMISS -> leader.dismiss(id);
-                    case FAIL -> leader.fail(id, reason);
-                };
-                count += isDone ? 1 : 0;
-            }
-            return count;
-        }
     }
 
     /** Lets the replicas of a group that wait at the gate go on without the members that do not answer. */
-    record OverrideGate(int group) implements AdminRequest {}
+    record OverrideGate(int group) implements Change {}
 
     record Amend(Amendment amendment) implements AdminRequest {}
 
     /** An {@link Amend} on its way to the keepers, with the version of the charter in which its token was found. */
-    record Propose(long charterVersion, Amendment amendment) implements AdminRequest {}
+    record Propose(long charterVersion, Amendment amendment) implements Change {}
 
     /** Gets {@link AdminReply.Tokens}. */
     record ListTokens() implements AdminRequest {}
@@ -63,10 +62,10 @@ public sealed interface AdminRequest {
     /** Reads some of one kernel's rows. Gets {@link AdminReply.Examined}. */
     record Examine(int kernel, Query query) implements AdminRequest {}
 
-    record Break(int kernel, Breakage order) implements AdminRequest {}
+    record Break(int kernel, Breakage order) implements Change {}
 
     /** Is done only by a leader that has this version of the map, and so has abandoned what that has. */
-    record MakeRepairs(int kernel, long mapVersion, Repair.Batch batch) implements AdminRequest {}
+    record MakeRepairs(int kernel, long mapVersion, Repair.Batch batch) implements Change {}
 
     /** One step of a backup. It must be sent to the node that leads the kernel, and is not passed on. */
     record Copy(int kernel, long backup, Step step) implements AdminRequest {
@@ -79,9 +78,17 @@ public sealed interface AdminRequest {
             READ,
             /** Says that the backup is still wanted. */
             KEEP,
-            END
+            END,
+            /** In place of {@link #PREPARE}, has the kernel tell its clients nothing from its cut until it confirms. */
+            PREPARE_HOLDING
         }
     }
+
+    /** One step of a search for cycles, for the kernel's leader in this term. Gets {@link AdminReply.Scanned}. */
+    record Scan(int kernel, int term, long search, Copy.Step step) implements AdminRequest {}
+
+    /** Empties objects that a search has found unreachable. Gets {@link AdminReply.Decided}, for the first so many. */
+    record Collect(int kernel, long[] objects) implements AdminRequest {}
 
     /** Gets {@link AdminReply.Chartered}, with no older a charter than any that had committed when it was asked. */
     record ReadCharter() implements AdminRequest {}
@@ -111,6 +118,11 @@ public sealed interface AdminRequest {
         Encoder out = new Encoder();
         switch (this) {
             case Status _ -> out.tag(0);
+            case Signed(String who, Change change) -> out.tag(104).text(who).bytes(change.encode());
+            case Scan scan -> Records.write(scan, out.tag(107));
+            case Collect collect -> Records.write(collect, out.tag(108));
+            case KeepEntry keep -> Records.write(keep, out.tag(105));
+            case ReadEntries read -> Records.write(read, out.tag(106));
             case Decide decide -> Records.write(decide, out.tag(2));
             case OverrideGate(int group) -> out.tag(4).number(group);
             case Amend(Amendment amendment) -> amendment.write(out.tag(5));
@@ -134,6 +146,17 @@ public sealed interface AdminRequest {
     }
 
     static AdminRequest decode(byte[] bytes) {
+        return decode(bytes, true);
+    }
+
+    private static Change decodeChange(byte[] bytes) {
+        if (decode(bytes, false) instanceof Change change) {
+            return change;
+        }
+        throw new MalformedException("a signed request is not a change");
+    }
+
+    private static AdminRequest decode(byte[] bytes, boolean mayBeSigned) {
         return Decoder.whole(bytes, in -> {
             int tag = in.tag();
             return switch (tag) {
@@ -155,6 +178,16 @@ public sealed interface AdminRequest {
                 case 67 -> Records.read(Sound.class, in);
                 case 68 -> new Echo();
                 case 96 -> Records.read(ReadLogs.class, in);
+                case 104 -> {
+                    if (!mayBeSigned) {
+                        throw new MalformedException("a request is signed twice");
+                    }
+                    yield new Signed(in.text(), decodeChange(in.bytes()));
+                }
+                case 107 -> Records.read(Scan.class, in);
+                case 108 -> Records.read(Collect.class, in);
+                case 105 -> Records.read(KeepEntry.class, in);
+                case 106 -> Records.read(ReadEntries.class, in);
                 default -> throw Decoder.unknown("operator's request", tag);
             };
         });

@@ -1,5 +1,6 @@
 package dev.vatline.node.admin;
 
+import dev.vatline.node.admin.AdminRequest.Signed;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
@@ -10,6 +11,7 @@ import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -62,23 +64,35 @@ public final class AdminRouter {
         lastQuestion = seed >>> 16;
     }
 
+    /** Takes a request of this node's own. */
     public void handle(AdminRequest request, Consumer<AdminReply> reply) {
+        handle(request, "node " + self.name(), reply);
+    }
+
+    /** Takes a request whose token has the holder {@code who}. */
+    public void handle(AdminRequest request, String who, Consumer<AdminReply> reply) {
         if (rounds >= MAX_REQUESTS) {
             reply.accept(new AdminReply.Unavailable("too many operators' requests are under way"));
             return;
         }
         switch (request) {
             case AdminRequest.Status _ -> ask(request, everyone(), this::reports, reply);
-            case AdminRequest.Decide decide -> askGroup(request, decide.kernel(), reply);
+            case AdminRequest.Decide decide -> askGroup(new Signed(who, decide), decide.kernel(), reply);
+            case AdminRequest.Scan scan -> askGroup(request, scan.kernel(), reply);
+            case AdminRequest.Collect collect -> askGroup(request, collect.kernel(), reply);
             case AdminRequest.Examine examine -> askGroup(request, examine.kernel(), reply);
-            case AdminRequest.MakeRepairs order -> askGroup(request, order.kernel(), reply);
-            case AdminRequest.Break order -> askGroup(request, order.kernel(), reply);
-            case AdminRequest.OverrideGate(int group) -> askGroup(request, group, reply);
+            case AdminRequest.MakeRepairs order -> askGroup(new Signed(who, order), order.kernel(), reply);
+            case AdminRequest.Break order -> askGroup(new Signed(who, order), order.kernel(), reply);
+            case AdminRequest.OverrideGate order -> askGroup(new Signed(who, order), order.group(), reply);
             case AdminRequest.Copy _ -> reply.accept(new AdminReply.Refused("a step of a backup is not passed on"));
             case AdminRequest.Amend(Amendment amendment) ->
-                askGroup(new AdminRequest.Propose(self.charter().version(), amendment), Charter.KEEPERS, reply);
-            case AdminRequest.Propose _ -> reply.accept(new AdminReply.Refused("only a node can propose"));
-            case AdminRequest.ReadCharter _ -> askGroup(request, Charter.KEEPERS, reply);
+                askGroup(
+                        new Signed(who, new AdminRequest.Propose(self.charter().version(), amendment)),
+                        Charter.KEEPERS,
+                        reply);
+            case AdminRequest.Propose _, Signed _, AdminRequest.KeepEntry _ ->
+                reply.accept(new AdminReply.Refused("only a node can propose"));
+            case AdminRequest.ReadCharter _, AdminRequest.ReadEntries _ -> askGroup(request, Charter.KEEPERS, reply);
             case AdminRequest.ListTraces _, AdminRequest.OutlineTraces _, AdminRequest.ReadTrace _ ->
                 ask(request, everyone(), answers -> AdminReply.Spans.merge(request, answers), reply);
             case AdminRequest.ReadLogs(LogFilter filter) -> {
@@ -91,6 +105,11 @@ public final class AdminRouter {
             case AdminRequest.ListTokens _ ->
                 reply.accept(new AdminReply.Tokens(self.charter().tokens()));
         }
+    }
+
+    /** Has the keepers store an entry of the audit log. */
+    public void keep(AuditEntry entry, Consumer<AdminReply> reply) {
+        askGroup(new AdminRequest.KeepEntry(entry), Charter.KEEPERS, reply);
     }
 
     /** Times a few round trips to a node, one after another. The first may have to open the connection. */
@@ -156,8 +175,9 @@ public final class AdminRouter {
         Seat seat = self.charter().seat(group);
         if (seat == null) {
             reply.accept(new AdminReply.Refused("there is no kernel " + group));
-        } else if (seat.isAbandoned()) {
-            reply.accept(new AdminReply.Refused("kernel " + group + " has been abandoned"));
+        } else if (seat.isGone()) {
+            reply.accept(new AdminReply.Refused(
+                    "kernel " + group + " has been " + (self.map().isRetired(group) ? "retired" : "abandoned")));
         } else {
             ask(request, seat.holders(), answers -> best(answers, group), reply);
         }
@@ -201,7 +221,7 @@ public final class AdminRouter {
             if (answer != null) {
                 question.round.answers.add(answer);
             }
-            if (answer instanceof AdminReply.Examined) {
+            if (answer instanceof AdminReply.Examined || answer instanceof AdminReply.Scanned) {
                 abandon(question.round);
             }
             advance(question.round);

@@ -9,6 +9,7 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.platform.wire.Retiree;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -120,6 +121,9 @@ public final class Health {
             problems.add(
                     "calls may still wait for kernels that were abandoned. If `vatline abandon` has stopped, run it again");
         }
+        map.retirees().values().stream()
+                .filter(retiree -> !map.isRetired(retiree.kernel()))
+                .forEach(retiree -> problems.add(describe(retiree)));
         if (misplaced() > 0 || reports.placement() == Placement.SPREADING) {
             problems.add("the placement is changing to %s, and %d kernels have a replica yet to move"
                     .formatted(reports.placement() == Placement.REGION ? "region" : "spread", misplaced()));
@@ -183,6 +187,21 @@ public final class Health {
                                         && trouble(seat, node, lead).isEmpty())
                                 .count()
                         <= seat.replicas().size() / 2 + 1;
+    }
+
+    private String describe(Retiree retiree) {
+        Lead lead = lead(retiree.kernel());
+        Census census = lead == null ? null : lead.report().census();
+        String start = "kernel %d is being retired into kernel %d".formatted(retiree.kernel(), retiree.heir());
+        if (census != null && census.vats() > 0) {
+            return start + ", and has " + census.vats() + (census.vats() == 1 ? " vat" : " vats") + " left to move";
+        }
+        return start
+                + switch (retiree.stage()) {
+                    case EMPTYING -> ", and waits for its turn to merge";
+                    case MERGING -> ", and is handing over its sessions and promises";
+                    case MERGED, RETIRED -> ", and waits for every kernel to confirm that";
+                };
     }
 
     private void addSilentNodes(List<String> problems) {

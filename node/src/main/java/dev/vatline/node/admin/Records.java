@@ -40,8 +40,11 @@ public final class Records {
         Object[] parts = Arrays.stream(COMPONENTS.get(type))
                 .map(component -> readPart(component.getGenericType(), in))
                 .toArray();
+        Class<?>[] types = Arrays.stream(COMPONENTS.get(type))
+                .map(RecordComponent::getType)
+                .toArray(Class<?>[]::new);
         try {
-            return type.cast(type.getConstructors()[0].newInstance(parts));
+            return type.getConstructor(types).newInstance(parts);
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot decode " + type, e);
         }

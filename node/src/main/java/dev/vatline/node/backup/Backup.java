@@ -2,6 +2,7 @@ package dev.vatline.node.backup;
 
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest.Copy.Step;
 import dev.vatline.node.charter.Charter;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -38,6 +39,9 @@ public final class Backup implements Snapshot.Reader<Manifest> {
         if (!charter.map().unrepaired().isEmpty()) {
             throw new BackupException("kernels are being abandoned, and `vatline abandon` must finish first");
         }
+        if (charter.map().isAnyMerging()) {
+            throw new BackupException("a kernel is being merged into another, which takes a few seconds: try again");
+        }
         this.id = id;
         this.charter = charter;
         this.folder = folder;
@@ -60,6 +64,7 @@ public final class Backup implements Snapshot.Reader<Manifest> {
                     admin,
                     waiter,
                     random,
+                    Step.PREPARE_HOLDING,
                     (id, charter) -> new Backup(id, charter, folder, now, progress),
                     folder::discard);
         } catch (BackupException e) {

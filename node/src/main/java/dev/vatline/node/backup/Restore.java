@@ -2,8 +2,8 @@ package dev.vatline.node.backup;
 
 import dev.vatline.base.Rows;
 import dev.vatline.base.Rows.Row;
+import dev.vatline.kernel.host.CutReader;
 import dev.vatline.kernel.store.Restored;
-import dev.vatline.kernel.vat.CutReader;
 import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;

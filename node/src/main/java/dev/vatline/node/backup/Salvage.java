@@ -93,7 +93,13 @@ public final class Salvage {
     public Survey.Findings survey(boolean renews) {
         Set<Integer> abandoned =
                 map.heirs().stream().map(ClusterMap.Heir::abandoned).collect(Collectors.toSet());
-        return Snapshot.take(admin, tools, ids.nextLong(), (_, _) -> new SurveyReader(abandoned, renews), () -> {});
+        return Snapshot.take(
+                admin,
+                tools,
+                ids.nextLong(),
+                AdminRequest.Copy.Step.PREPARE,
+                (_, _) -> new SurveyReader(abandoned, renews),
+                () -> {});
     }
 
     /** For each shard, the kernel that it goes to, or a negative number if it stays. */

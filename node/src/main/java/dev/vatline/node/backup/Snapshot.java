@@ -35,30 +35,34 @@ final class Snapshot {
     private final AdminClient admin;
     private final Backup.Waiter waiter;
     private final long id;
+    private final Step preparation;
     private final List<Source> sources = new ArrayList<>();
 
-    private Snapshot(AdminClient admin, Backup.Waiter waiter, long id) {
+    private Snapshot(AdminClient admin, Backup.Waiter waiter, long id, Step preparation) {
         this.admin = admin;
         this.waiter = waiter;
         this.id = id;
+        this.preparation = preparation;
     }
 
     /**
      * A cut does not outlive a leader, so if one changes it starts again, with a new reader.
      *
+     * @param preparation the first step, which says whether clients wait for the cut
      * @param undo runs after each attempt that fails
      */
     static <T> T take(
             AdminClient admin,
             Backup.Waiter waiter,
             long random,
+            Step preparation,
             BiFunction<Long, Charter, Reader<T>> readers,
             Runnable undo) {
         SplittableRandom ids = new SplittableRandom(random);
         AdminReply.Reports reports = status(admin, waiter);
         for (int attempt = 1; ; attempt++) {
             try {
-                return new Snapshot(admin, waiter, ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE))
+                return new Snapshot(admin, waiter, ids.nextLong(Capture.NONE + 1, Long.MAX_VALUE), preparation)
                         .take(reports, readers);
             } catch (BackupException e) {
                 undo.run();
@@ -101,7 +105,7 @@ final class Snapshot {
     }
 
     private Charter cut() {
-        for (Step step : List.of(Step.PREPARE, Step.CUT, Step.CONFIRM)) {
+        for (Step step : List.of(preparation, Step.CUT, Step.CONFIRM)) {
             List<Transfer> replies = sources.stream()
                     .map(source -> new Transfer(source, source.ask(step)))
                     .toList();

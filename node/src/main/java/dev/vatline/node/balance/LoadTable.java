@@ -37,15 +37,23 @@ public final class LoadTable {
     /** One loop of one node. */
     record Slot(int node, int loop) {}
 
-    /** Its work, its vats' part of that, and how far off they may be, are by loop and for a machine of the usual speed. */
+    /**
+     * One node. Its figures are by loop, and for a machine of the usual speed.
+     *
+     * @param led the part of {@code work} that its own kernels' vats take
+     * @param doubt how far off {@code work} may be
+     * @param excused the part of {@code work} that may only show how machines differ
+     */
     private record Row(
             String region,
+            StepPrice price,
             double slowness,
             boolean hasBeenSlow,
             boolean hasStayedSlow,
             double[] work,
             double[] led,
-            double[] doubt) {}
+            double[] doubt,
+            double[] excused) {}
 
     private final Map<String, List<Integer>> usableByRegion;
     private final Measurements measurements;
@@ -65,15 +73,20 @@ public final class LoadTable {
         this.resting = resting;
         usableByRegion.forEach((region, nodes) -> {
             Speeds speeds = new Speeds(nodes.stream().map(measurements::of).toList());
+            StepPrice price = new StepPrice(nodes.stream()
+                    .flatMap(node -> measurements.of(node).kernels().stream())
+                    .toList());
             for (int node : nodes) {
                 LoadReport report = measurements.of(node);
                 rows.put(
                         node,
                         new Row(
                                 region,
+                                price,
                                 speeds.slowness(report),
                                 speeds.hasBeenSlow(report),
                                 speeds.hasStayedSlow(report),
+                                new double[report.loops()],
                                 new double[report.loops()],
                                 new double[report.loops()],
                                 new double[report.loops()]));
@@ -120,7 +133,7 @@ public final class LoadTable {
     }
 
     boolean isOverloaded(Slot slot) {
-        return load(slot) > OVERLOADED * mean(slot) + LEAST_WORK;
+        return load(slot) - row(slot.node).excused[slot.loop] > OVERLOADED * mean(slot) + LEAST_WORK;
     }
 
     /** A slow node is also charged for the time that it is not there, since each call waits for that however few there are. */
@@ -218,6 +231,13 @@ public final class LoadTable {
         return cores(kernel, work -> work.inVats().doubt());
     }
 
+    /** The part of a group's work that may only show that its leader's machine is somewhat slower than most. */
+    double excusedPart(int group) {
+        Measurements.Measured measured = measurements.kernels.get(group);
+        Row row = measured == null ? null : rows.get(measured.node());
+        return measured == null || row == null || row.slowness > 1 ? 0 : 1 - row.price.surePart(measured.work());
+    }
+
     /** The part of a group's work that falls to a node. */
     double workOn(Seat seat, int node) {
         return share(seat, node) * work(seat.kernel());
@@ -242,6 +262,7 @@ public final class LoadTable {
                 int loop = slot(node, seat.kernel()).loop;
                 row(node).work[loop] += sign * workOn(seat, node);
                 row(node).led[loop] += seat.replicas().getFirst() == node ? sign * vatWork(seat.kernel()) : 0;
+                row(node).excused[loop] += sign * workOn(seat, node) * excusedPart(seat.kernel());
                 row(node).doubt[loop] += sign * share(seat, node) * doubt(seat.kernel());
             }
         }

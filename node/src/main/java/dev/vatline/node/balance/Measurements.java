@@ -18,6 +18,9 @@ public final class Measurements {
         }
     }
 
+    /** How long a kernel's figures are stale after an order: three periods to carry it out, and then most of a history to show it. */
+    private static final int DISTURBED_PERIODS = 3 + LoadHistory.WORK_PERIODS / 2 + 1;
+
     final Map<Integer, LoadReport> nodes = new HashMap<>();
     final Map<Integer, Measured> kernels = new HashMap<>();
 
@@ -34,7 +37,7 @@ public final class Measurements {
 
     /** Notes that vats are about to leave a kernel, or to come to it. */
     void disturb(int kernel) {
-        kernels.computeIfPresent(kernel, (_, last) -> new Measured(last.node, last.work, LoadHistory.WORK_PERIODS));
+        kernels.computeIfPresent(kernel, (_, last) -> new Measured(last.node, last.work, DISTURBED_PERIODS));
     }
 
     /** Whether a node has reported for long enough, and each kernel that it leads is steady. */

@@ -77,8 +77,9 @@ public final class VatBalancer {
 
     private static boolean hasExcess(LoadTable table, Seat seat, double usualDoubt) {
         Slot slot = table.leaderOf(seat);
+        double excused = table.vatWork(seat.kernel()) * table.excusedPart(seat.kernel());
         return table.led(slot) >= LEAST_BUSY
-                && table.led(slot) - Math.max(usualDoubt, table.vatDoubt(seat.kernel()))
+                && table.led(slot) - excused - Math.max(usualDoubt, table.vatDoubt(seat.kernel()))
                         > table.meanLed(slot) + tolerance(table, slot);
     }
 

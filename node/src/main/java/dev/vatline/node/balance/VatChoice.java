@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 
-/** A vat that should leave its kernel, and for which. */
-public record VatChoice(long vat, int to) {
+/** A vat that should leave its kernel, for which, and its share of the kernel's work. */
+public record VatChoice(long vat, int to, double share) {
     /** A vat that has saved more than this takes long enough to copy that its neighbours notice. */
     private static final long LARGE_BYTES = 64 << 20;
 
@@ -48,7 +48,7 @@ public record VatChoice(long vat, int to) {
             List<VatLoad> passedOver = new ArrayList<>();
             for (VatLoad vat : left) {
                 if (vat.nanos() <= room || (isEmpty && room > 0 && vat.nanos() <= thousandth * portion.most())) {
-                    choices.add(new VatChoice(vat.vat(), portion.to()));
+                    choices.add(new VatChoice(vat.vat(), portion.to(), vat.nanos() / thousandth / 1000));
                     room -= (double) vat.nanos();
                     unmet -= (double) vat.nanos();
                     isEmpty = false;

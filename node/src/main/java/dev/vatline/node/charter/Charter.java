@@ -8,6 +8,7 @@ import dev.vatline.node.access.Token;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,29 @@ public record Charter(
 
     public List<Integer> firstMembers(int group) {
         return firstMembers.get(group == KEEPERS ? 0 : group + 1);
+    }
+
+    /** The kernels to retire when a node leaves its region: at most one node's share, and first those that it leads. */
+    public List<Integer> kernelsTooManyWithout(String name) {
+        ClusterMap.Member leaving = map.named(name);
+        if (leaving == null) {
+            return List.of();
+        }
+        long others = map.nodes().stream()
+                .filter(node -> node.region().equals(leaving.region())
+                        && node.standing() == ClusterMap.Standing.ACTIVE
+                        && node.id() != leaving.id())
+                .count();
+        List<Seat> staying = map.liveKernels().stream()
+                .filter(seat -> seat.region().equals(leaving.region())
+                        && !map.retirees().containsKey(seat.kernel()))
+                .sorted(Comparator.comparing(seat -> seat.replicas().getFirst() != leaving.id()))
+                .toList();
+        long surplus = others == 0 ? 0 : staying.size() - others * layout.kernelsPerNode();
+        return staying.stream()
+                .limit(Math.clamp(surplus, 0, layout.kernelsPerNode()))
+                .map(Seat::kernel)
+                .toList();
     }
 
     /** Every node puts a group on the same loop's number, so that its log's packets need no hand-off. */

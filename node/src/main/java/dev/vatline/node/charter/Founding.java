@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,8 @@ public final class Founding {
                 origin == null ? seats.size() : origin.directoryKernels(),
                 founding.nodes,
                 seats,
-                origin == null ? List.of() : origin.heirs());
+                origin == null ? List.of() : origin.heirs(),
+                origin == null ? new TreeMap<>() : origin.retirees());
         List<Token> tokens = List.of(new Token(ADMIN, adminTokenDigest, Grant.everything(ADMIN)));
         int restored = origin == null ? 0 : seats.size();
         long fingerprint = fingerprint(new Charter(0, layout, map, keepers, firstMembers, tokens, restored), origin);
@@ -121,7 +123,7 @@ public final class Founding {
         Map<String, Integer> dealt = new HashMap<>();
         List<Seat> seats = new ArrayList<>();
         for (String region : kernelRegions) {
-            if (Origin.isAbandoned(region)) {
+            if (Origin.isGone(region)) {
                 seats.add(new Seat(seats.size(), "", List.of(), List.of()));
                 continue;
             }

@@ -2,10 +2,14 @@ package dev.vatline.node.charter;
 
 import dev.vatline.base.Names;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.Retiree;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -15,30 +19,54 @@ import org.jspecify.annotations.Nullable;
  * The backup that a cluster is founded from, and the kernels that it must therefore have. Its text, such as {@code
  * 5f3a09c2d1e84b67 6 eu*3 us*3 eu*1}, is the setting {@code cluster.restored}.
  *
- * @param regions of each kernel, by its number. An abandoned one has {@code @} and its heir's number instead.
+ * @param regions of each kernel, by its number. An abandoned one has {@code @} and its heir's number instead, and a
+ *     retired one has {@code >} and its heir's number, or {@code >>} if frames were stranded in it.
  */
 public record Origin(long backup, int directoryKernels, List<String> regions) {
     private static final Pattern RUN = Pattern.compile("([^*]+)\\*([1-9][0-9]{0,4})");
 
-    private static final Pattern HEIR = Pattern.compile("@(0|[1-9][0-9]{0,4})");
+    private static final Pattern HEIR = Pattern.compile("(@|>>?)(0|[1-9][0-9]{0,4})");
 
     public static Origin of(long backup, ClusterMap map) {
         List<String> regions = new ArrayList<>(
                 map.kernels().stream().map(ClusterMap.Seat::region).toList());
         map.heirs().forEach(heir -> regions.set(heir.abandoned(), "@" + heir.kernel()));
+        map.retirees().keySet().stream()
+                .filter(map::isRetired)
+                .forEach(kernel -> regions.set(
+                        kernel,
+                        (Objects.requireNonNull(map.retirees().get(kernel)).hasStranded() ? ">>" : ">")
+                                + map.successorOf(kernel)));
         return new Origin(backup, map.directoryKernels(), List.copyOf(regions));
     }
 
-    static boolean isAbandoned(String region) {
+    static boolean isGone(String region) {
         return HEIR.matcher(region).matches();
     }
 
     List<ClusterMap.Heir> heirs() {
         return IntStream.range(0, regions.size())
-                .filter(kernel -> isAbandoned(regions.get(kernel)))
-                .mapToObj(kernel -> new ClusterMap.Heir(
-                        kernel, Integer.parseInt(regions.get(kernel).substring(1)), true))
+                .filter(kernel -> isGone(kernel, "@"))
+                .mapToObj(kernel -> new ClusterMap.Heir(kernel, heirOf(kernel), true))
                 .toList();
+    }
+
+    SortedMap<Integer, Retiree> retirees() {
+        SortedMap<Integer, Retiree> retirees = new TreeMap<>();
+        IntStream.range(0, regions.size())
+                .filter(kernel -> isGone(kernel, ">"))
+                .forEach(kernel -> retirees.put(
+                        kernel,
+                        new Retiree(kernel, heirOf(kernel), Retiree.Stage.RETIRED, false, isGone(kernel, ">>"))));
+        return retirees;
+    }
+
+    private boolean isGone(int kernel, String mark) {
+        return isGone(regions.get(kernel)) && regions.get(kernel).startsWith(mark);
+    }
+
+    private int heirOf(int kernel) {
+        return Integer.parseInt(regions.get(kernel).replaceAll("[@>]", ""));
     }
 
     /** Null if the text is not one that {@link #text} gives. */
@@ -58,7 +86,9 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
         int directoryKernels = Integer.parseInt(words[1]);
         Origin origin = new Origin(HexFormat.fromHexDigitsToLong(words[0]), directoryKernels, List.copyOf(regions));
         boolean fits = directoryKernels <= regions.size()
-                && origin.heirs().stream().allMatch(heir -> heir.kernel() < regions.size());
+                && origin.heirs().stream().allMatch(heir -> heir.kernel() < regions.size())
+                && origin.retirees().values().stream()
+                        .allMatch(retiree -> retiree.heir() < regions.size() && !isGone(regions.get(retiree.heir())));
         return fits ? origin : null;
     }
 

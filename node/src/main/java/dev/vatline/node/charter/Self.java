@@ -102,8 +102,18 @@ public final class Self implements Topology {
 
     @Override
     public boolean isAbandoned(int kernel) {
-        List<Seat> kernels = map().kernels();
-        return kernel < kernels.size() && kernels.get(kernel).isAbandoned();
+        ClusterMap map = map();
+        return kernel < map.kernels().size() && map.isAbandoned(kernel);
+    }
+
+    @Override
+    public int successorOf(int kernel) {
+        return map().successorOf(kernel);
+    }
+
+    @Override
+    public int destinationOf(int kernel) {
+        return map().destinationOf(kernel);
     }
 
     public void adopt(Charter charter) {

@@ -14,7 +14,6 @@ import dev.vatline.platform.wire.FromNode;
 import dev.vatline.platform.wire.FromNode.Cause;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Takes a node's clients, up to its limit. Each starts on the first loop. */
@@ -22,20 +21,20 @@ public final class ClientAcceptor implements Acceptor {
     /** What a node's heap allows: so many clients at once, and packets of this size. */
     public record Capacity(int clients, int packetBytes) {}
 
+    /** Takes a request on the first loop, and replies there. */
+    public interface Operators {
+        void take(AdminRequest request, String holder, Consumer<AdminReply> reply);
+    }
+
     private final Self self;
     private final List<LoopClients> loops;
     private final Capacity capacity;
     private final TokenCheck tokens;
-    private final BiConsumer<AdminRequest, Consumer<AdminReply>> operators;
+    private final Operators operators;
     private final AtomicInteger connected = new AtomicInteger();
 
-    /** Has {@code operators} take a request on the first loop, and reply there. */
     public ClientAcceptor(
-            Self self,
-            List<LoopClients> loops,
-            Capacity capacity,
-            TokenCheck tokens,
-            BiConsumer<AdminRequest, Consumer<AdminReply>> operators) {
+            Self self, List<LoopClients> loops, Capacity capacity, TokenCheck tokens, Operators operators) {
         this.self = self;
         this.loops = loops;
         this.capacity = capacity;
@@ -76,7 +75,7 @@ public final class ClientAcceptor implements Acceptor {
         return loops.get(Charter.loopOf(kernel, loops.size()));
     }
 
-    void administer(AdminRequest request, Consumer<AdminReply> reply) {
-        operators.accept(request, reply);
+    void administer(AdminRequest request, Token token, Consumer<AdminReply> reply) {
+        operators.take(request, token.grant().holder(), reply);
     }
 }

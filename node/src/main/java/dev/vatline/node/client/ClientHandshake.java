@@ -58,7 +58,8 @@ final class ClientHandshake implements Connection.Listener, TokenCheck.Asker {
         if (hello.version() != ToNode.VERSION) {
             refused(
                     Cause.VERSION,
-                    "the client speaks version %d, and the node version %d".formatted(hello.version(), ToNode.VERSION));
+                    "the client speaks version %d, and the node version %d: use the client library and command of the node's release"
+                            .formatted(hello.version(), ToNode.VERSION));
         } else if (!hello.cluster().isEmpty()
                 && !hello.cluster().equals(self.map().cluster())) {
             refused(Cause.OTHER_CLUSTER, "this node is not of the cluster " + Labels.printable(hello.cluster()));

@@ -256,6 +256,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
         if (token.grant().administer()) {
             acceptor.administer(
                     AdminRequest.decode(request.request()),
+                    token,
                     reply -> connection.send(answer(request, reply).encode()));
         } else {
             send(answer(request, new AdminReply.Refused("the token " + token.name() + " has no right to administer")));

@@ -2,7 +2,7 @@ package dev.vatline.node.clock;
 
 /** The range in which a clock's {@linkplain ClusterTime#wallOffsetMillis offset} lies. */
 record ClockReading(long leastMillis, long mostMillis) {
-    /** Of a clock that was read at some moment between a question and its answer. */
+    /** The reading of a clock that was read at some moment between a question and its answer. */
     static ClockReading of(long readMillis, long askedMillis, long answeredMillis) {
         return new ClockReading(readMillis - answeredMillis, readMillis - askedMillis);
     }

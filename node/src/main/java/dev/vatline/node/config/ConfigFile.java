@@ -21,6 +21,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -85,7 +86,8 @@ public final class ConfigFile {
                 top.has("web") ? web(top, tls, listen) : null,
                 tracing(top, file),
                 founding,
-                tuning(top));
+                tuning(top),
+                tuningSection(top).millis("collect_cycles", Duration.ofHours(1).toMillis(), 1000));
     }
 
     private static TomlParseResult parse(Path file) {
@@ -239,19 +241,25 @@ public final class ConfigFile {
                 limits.number("client_references", Math.toIntExact(usual.clientReferences()), 1, Integer.MAX_VALUE));
     }
 
-    private static Tuning tuning(Section top) {
-        Section section = top.section(
+    private static Section tuningSection(Section top) {
+        return top.section(
                 "tuning",
                 "balance",
+                "collect_cycles",
                 "dead_after",
                 "check_in",
                 "warm_nodes",
                 "second_copies",
+                "run_ahead",
                 "max_clients",
                 "cached_rows",
                 "session_lifetime",
                 "lasting_session_lifetime",
                 "idempotency_lifetime");
+    }
+
+    private static Tuning tuning(Section top) {
+        Section section = tuningSection(top);
         Tuning usual = Tuning.DEFAULT;
         Settings kernel = usual.kernel();
         return new Tuning(
@@ -271,6 +279,7 @@ public final class ConfigFile {
                         section.number("warm_nodes", usual.warmNodes(), 0, Integer.MAX_VALUE),
                         section.flag("second_copies", usual.secondCopies()),
                         section.number("max_clients", usual.maxClients(), 1, Integer.MAX_VALUE))
-                .withBalancing(section.flag("balance", usual.balances()));
+                .withBalancing(section.flag("balance", usual.balances()))
+                .withRunningAhead(section.flag("run_ahead", usual.runsAhead()));
     }
 }

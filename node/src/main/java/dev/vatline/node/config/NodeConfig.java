@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param conditions a file of delays, losses and partitions to inject
  * @param web null if the node has no web port
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
+ * @param collectCyclesMillis the least time between two searches for cycles
  */
 public record NodeConfig(
         String name,
@@ -29,7 +30,8 @@ public record NodeConfig(
         @Nullable Web web,
         Tracing tracing,
         Charter founding,
-        Tuning tuning) {
+        Tuning tuning,
+        long collectCyclesMillis) {
     /** Reads the TLS files, and refuses them unless they are sound and this node's. */
     public Tls readTls() {
         Tls read = Tls.forNode(tls.authority(), tls.certificate(), tls.key());

@@ -112,10 +112,11 @@ public final class Breaker {
         return order(kernel, new Breakage(call.space(), call.owner(), call.index(), name, reason), Words.of(call));
     }
 
-    private Broken order(int kernel, Breakage breakage, @Nullable String call) {
+    private Broken order(int named, Breakage breakage, @Nullable String call) {
+        int kernel = probe.serving(named);
         return switch (probe.ask(kernel, new AdminRequest.Break(kernel, breakage))) {
             case AdminReply.Done _ -> new Broken(Names.show(promise), kernel, call, reason);
-            // An attempt whose answer was lost may have broken it.
+            // The kernel remembers only its last order, so another operator's may have hidden a repeat of this one.
             case AdminReply.Refused(String why) ->
                 throw new IllegalStateException(Labels.printable(why) + "; `vatline why` shows what has become of it");
             default ->

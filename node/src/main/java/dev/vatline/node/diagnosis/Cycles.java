@@ -2,12 +2,12 @@ package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
-import dev.vatline.kernel.examine.Query;
-import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.examine.ObjectGraph;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -16,18 +16,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
-/**
- * Objects that nothing can reach, and that counts cannot free because they hold each other.
- *
- * <p>Kernels are not read at one instant, so a reference that is moving can be missed. Garbage never moves, so whatever
- * the first reading finds is read again, and only what both agree on is reported.
- */
+/** Objects that nothing can reach, and that counts cannot free because they hold each other, as one consistent cut shows them. */
 public record Cycles(List<Group> cycles, long groupCount, long objectCount, long rowsRead) {
-    private static final long MOST_REFERENCES = 10_000_000;
+    private static final int BATCH_OBJECTS = 64;
     private static final int SHOWN_MEMBERS = 20;
 
     /** Objects that hold each other, and those that only they hold and that hold references too. {@code members} are the first few. */
@@ -36,14 +29,46 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, long
     /** One object, and the others of its group that it holds. */
     public record Member(String object, String vat, String className, List<String> holds) {}
 
+    /**
+     * How to search.
+     *
+     * @param random a number that no other search has had
+     * @param heapBytes how much memory it may take
+     */
+    public record Search(long random, long heapBytes) {}
+
     /** The largest {@code limit} groups. It needs every kernel, since any of them could hold the one live reference. */
-    public static Cycles find(Probe probe, int limit) {
-        Map<Long, Set<Long>> garbage = unreachable(probe);
-        if (!garbage.isEmpty()) {
-            Map<Long, Set<Long>> again = unreachable(probe);
-            garbage.entrySet().removeIf(node -> !node.getValue().equals(again.get(node.getKey())));
-            dropAcyclic(garbage);
+    public static Cycles find(Probe probe, Search search, int limit) {
+        ObjectGraph graph = GraphCut.read(probe, search.random, search.heapBytes);
+        return describe(probe, graph, garbage(graph), limit);
+    }
+
+    /** As {@link #find}, and then has them all collected. It can be stopped anywhere. */
+    public static Cycles collect(Probe probe, Search search, int limit) {
+        ObjectGraph graph = GraphCut.read(probe, search.random, search.heapBytes);
+        Map<Long, Set<Long>> garbage = garbage(graph);
+        Cycles found = describe(probe, graph, garbage, limit);
+        garbage.keySet().stream()
+                .filter(name -> Names.kind(name) == Names.Kind.OBJECT)
+                .collect(Collectors.groupingBy(graph::kernelOf, TreeMap::new, Collectors.toList()))
+                .forEach((kernel, objects) -> empty(probe, kernel, objects));
+        return found;
+    }
+
+    private static void empty(Probe probe, int kernel, List<Long> objects) {
+        for (int done = 0; done < objects.size(); ) {
+            long[] batch = objects.subList(done, Math.min(objects.size(), done + BATCH_OBJECTS)).stream()
+                    .mapToLong(Long::longValue)
+                    .toArray();
+            if (!(probe.ask(kernel, new AdminRequest.Collect(kernel, batch))
+                    instanceof AdminReply.Decided(int count))) {
+                throw new IllegalStateException("kernel " + kernel + " stopped answering, so some cycles are left");
+            }
+            done += count;
         }
+    }
+
+    private static Cycles describe(Probe probe, ObjectGraph graph, Map<Long, Set<Long>> garbage, int limit) {
         List<List<Long>> groups = groups(garbage);
         List<List<Long>> shown = groups.stream()
                 .sorted(Comparator.comparingInt(group -> -group.size()))
@@ -54,7 +79,11 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, long
                 shown.stream()
                         .map(group -> new Group(
                                 group.size(),
-                                group.stream().map(Names::maker).distinct().toList(),
+                                group.stream()
+                                        .map(graph::kernelOf)
+                                        .distinct()
+                                        .sorted()
+                                        .toList(),
                                 group.stream()
                                         .limit(SHOWN_MEMBERS)
                                         .map(object -> member(probe, locator, object, garbage))
@@ -66,55 +95,8 @@ public record Cycles(List<Group> cycles, long groupCount, long objectCount, long
     }
 
     /** What each name holds, for those that no root leads to and that some cycle does. */
-    private static Map<Long, Set<Long>> unreachable(Probe probe) {
-        List<Range> holders = Stream.of(
-                        Space.STATES,
-                        Space.OBJECT_ROWS,
-                        Space.ENTRIES,
-                        Space.PLACES,
-                        Space.CONTINUATIONS,
-                        Space.PACES,
-                        Space.TICKETS,
-                        Space.OPEN_CALLS,
-                        Space.STALLED_CALLS,
-                        Space.PACED_CALLS,
-                        Space.INBOXES,
-                        Space.HELD,
-                        Space.PARKED,
-                        Space.OUTBOXES)
-                .map(Range::all)
-                .toList();
-        Map<Long, List<long[]>> edges = new HashMap<>();
-        long[] references = {0};
-        probe.sweep(
-                probe.kernels(),
-                Query.of(Query.Sieve.EDGES, Names.NONE, holders).withValues(0),
-                (_, fact) -> {
-                    Fact.Edge edge = (Fact.Edge) fact;
-                    edges.computeIfAbsent(edge.from(), _ -> new ArrayList<>(1)).add(edge.to());
-                    references[0] += edge.to().length;
-                    if (references[0] > MOST_REFERENCES) {
-                        throw new IllegalStateException("the cluster has over " + MOST_REFERENCES
-                                + " references, which is more than can be searched");
-                    }
-                    return probe.silentKernels().isEmpty();
-                });
-        if (!probe.silentKernels().isEmpty()) {
-            throw new IllegalStateException("every kernel must answer, and these do not: " + probe.silentKernels());
-        }
-        for (Deque<long[]> live = new ArrayDeque<>(List.of(new long[] {Names.NONE})); !live.isEmpty(); ) {
-            for (long name : live.pop()) {
-                live.addAll(Objects.requireNonNullElse(edges.remove(name), List.of()));
-            }
-        }
-        Map<Long, Set<Long>> garbage = new TreeMap<>();
-        edges.forEach((from, lists) -> garbage.put(
-                from,
-                lists.stream()
-                        .flatMapToLong(Arrays::stream)
-                        .filter(to -> to != from && edges.containsKey(to))
-                        .boxed()
-                        .collect(Collectors.toCollection(TreeSet::new))));
+    private static Map<Long, Set<Long>> garbage(ObjectGraph graph) {
+        Map<Long, Set<Long>> garbage = graph.unreachable();
         dropAcyclic(garbage);
         return garbage;
     }

@@ -2,8 +2,8 @@ package dev.vatline.node.diagnosis;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
-import dev.vatline.kernel.link.Position;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.stream.Position;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

@@ -11,6 +11,7 @@ import dev.vatline.wire.Outcome;
  *
  * @param id as {@link #show} writes it
  * @param vat empty, like {@code object}, for a call that reached none
+ * @param stack of a parked turn's latest attempt, with its causes. A failure's is in the logs.
  * @param times how often the turn has been tried, or the failure has happened
  * @param waiting the calls and steps behind a parked turn
  */
@@ -23,6 +24,7 @@ public record Incident(
         String type,
         String message,
         String origin,
+        String stack,
         long times,
         long waiting) {
     /** The id of a parked turn or a failure as an operator types it, such as {@code 4:4000000000a8}. */
@@ -79,6 +81,7 @@ public record Incident(
                 failure.type(),
                 failure.message(),
                 failure.origin(),
+                failure.details(),
                 times,
                 waiting);
     }

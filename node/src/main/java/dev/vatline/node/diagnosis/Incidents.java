@@ -88,8 +88,9 @@ public record Incidents(
     private long decide(Decide.Action action, long[] ids, LongToIntFunction kernelOf, String reason) {
         long count = 0;
         for (int from = 0, to = 0; from < ids.length; from = to) {
-            int kernel = kernelOf.applyAsInt(ids[from]);
-            while (to < ids.length && to - from < Decide.MOST_IDS && kernelOf.applyAsInt(ids[to]) == kernel) {
+            int named = kernelOf.applyAsInt(ids[from]);
+            int kernel = probe.serving(named);
+            while (to < ids.length && to - from < Decide.MOST_IDS && kernelOf.applyAsInt(ids[to]) == named) {
                 to++;
             }
             count += switch (probe.ask(kernel, new Decide(kernel, action, Arrays.copyOfRange(ids, from, to), reason))) {

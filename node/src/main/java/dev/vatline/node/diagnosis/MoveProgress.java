@@ -28,7 +28,8 @@ public final class MoveProgress {
         }
         Fact.Sizes sizes = probe.row(move.source(), Space.SAVED_SIZES, move.vat(), 0, Fact.Sizes.class);
         return "Copied " + Words.size(move.copiedBytes())
-                + (sizes == null ? "" : " of about " + Words.size(sizes.bytes())) + " to " + probe.site(move.target())
+                + (sizes == null ? "" : " of about " + Words.size(sizes.totals().bytes())) + " to "
+                + probe.site(move.target())
                 + ", while it runs.";
     }
 }

@@ -62,10 +62,7 @@ public final class Probe {
         this.client = client;
         this.waiter = waiter;
         this.progress = progress;
-        reports = switch (waiter.await(client.ask(new AdminRequest.Status()))) {
-            case AdminReply.Reports answer -> answer;
-            case AdminReply other -> throw failure(other);
-        };
+        reports = status();
         health = new Health(reports);
     }
 
@@ -86,6 +83,15 @@ public final class Probe {
         return reports.map().liveKernels().stream().map(ClusterMap.Seat::kernel).toList();
     }
 
+    /** The kernels whose hosts are alive. A retired one's is in its heir. */
+    List<Integer> hosts() {
+        ClusterMap map = reports.map();
+        return map.kernels().stream()
+                .map(ClusterMap.Seat::kernel)
+                .filter(kernel -> !map.isAbandoned(kernel))
+                .toList();
+    }
+
     /** The kernel that a vat is in, by its birth kernel's word. */
     int kernelOf(long vat) {
         if (!homes.containsKey(vat)) {
@@ -99,11 +105,16 @@ public final class Probe {
         Query either = Query.of(Range.row(Space.VATS, id, 0), Range.row(Space.WHEREABOUTS, id, 0));
         Fact found = first(Names.maker(id), either, Fact.class);
         if (found instanceof Fact.Whereabouts(int kernel)) {
-            homes.put(id, kernel);
+            homes.put(id, serving(kernel));
             return row(kernel, Space.VATS, id, 0, Fact.Hosted.class);
         }
-        homes.put(id, Names.maker(id));
+        homes.put(id, serving(Names.maker(id)));
         return (Fact.Hosted) found;
+    }
+
+    /** The kernel that has what an id or a row says is in another: that one, or its heir. */
+    int serving(int kernel) {
+        return reports.map().successorOf(kernel);
     }
 
     boolean isSilent(int kernel) {
@@ -111,7 +122,8 @@ public final class Probe {
     }
 
     /** A kernel and where it runs, such as {@code kernel 3 (us-1)}. */
-    String site(int kernel) {
+    String site(int named) {
+        int kernel = serving(named);
         Health.Lead lead = health.lead(kernel);
         return "kernel " + kernel
                 + (lead == null ? "" : " (" + reports.map().node(lead.node()).name() + ")");
@@ -161,12 +173,13 @@ public final class Probe {
         while (!unasked.isEmpty() || !asked.isEmpty()) {
             while (asked.size() < AT_ONCE && !unasked.isEmpty()) {
                 Map.Entry<Integer, Query> next = unasked.remove();
+                int kernel = serving(next.getKey());
                 asked.add(new Asked(
-                        next.getKey(),
+                        kernel,
                         next.getValue(),
-                        route(next.getKey())
+                        route(kernel)
                                 .ask(
-                                        new AdminRequest.Examine(next.getKey(), next.getValue()),
+                                        new AdminRequest.Examine(kernel, next.getValue()),
                                         AdminClient.ELECTION_PATIENCE)));
             }
             Asked oldest = asked.remove();
@@ -188,6 +201,39 @@ public final class Probe {
 
     AdminReply ask(int kernel, AdminRequest request) {
         return waiter.await(route(kernel).ask(request));
+    }
+
+    CompletableFuture<AdminReply> askLater(int kernel, AdminRequest request) {
+        return route(kernel).ask(request, AdminClient.ELECTION_PATIENCE);
+    }
+
+    AdminReply await(CompletableFuture<AdminReply> reply) {
+        return waiter.await(reply);
+    }
+
+    /** Asks anew for the term of each kernel that has a leader. */
+    Map<Integer, Integer> currentTerms() {
+        Health now = new Health(status());
+        Map<Integer, Integer> terms = new HashMap<>();
+        for (int kernel : kernels()) {
+            Health.Lead lead = now.lead(kernel);
+            if (lead != null) {
+                terms.put(kernel, lead.report().term());
+            }
+        }
+        return terms;
+    }
+
+    private AdminReply.Reports status() {
+        return switch (waiter.await(client.ask(new AdminRequest.Status()))) {
+            case AdminReply.Reports answer -> answer;
+            case AdminReply other -> throw failure(other);
+        };
+    }
+
+    void noteRows(int rows) {
+        rowsRead += rows;
+        progress.read(rowsRead, 0);
     }
 
     /** Straight to its leader: the link that an operator asks about may be the one between the kernel and another node. */

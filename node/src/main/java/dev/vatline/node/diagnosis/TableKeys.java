@@ -3,7 +3,12 @@ package dev.vatline.node.diagnosis;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.store.Space;
 import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -44,6 +49,57 @@ public final class TableKeys {
                             : new String(key, end, part.end(2) - end, UTF_8));
         }
         return end == key.length && parts.toString().indexOf('\uFFFD') < 0 ? Optional.of(parts) : Optional.empty();
+    }
+
+    /** An object's rows whose keys are from {@code first} to {@code last}. */
+    static Range range(long object, String table, byte[] first, byte[] last) {
+        byte[] start = join(ByteBuffer.allocate(Long.BYTES).putLong(object).array(), (table + "\1").getBytes(UTF_8));
+        return new Range(Space.OBJECT_ROWS, join(start, first), join(join(start, last), new byte[1]));
+    }
+
+    static byte[] ofNumber(long number) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(number ^ Long.MIN_VALUE).array();
+    }
+
+    /** The keys that an operator may mean by some words, one for each part. So {@code 17} is a number or a string. */
+    static List<byte[]> readings(List<String> words) {
+        List<byte[]> keys = List.of(new byte[0]);
+        for (String word : words) {
+            List<byte[]> parts = readings(word);
+            keys = keys.stream()
+                    .flatMap(start -> parts.stream().map(part -> join(start, part)))
+                    .toList();
+        }
+        return keys;
+    }
+
+    private static List<byte[]> readings(String word) {
+        List<byte[]> parts = new ArrayList<>();
+        parts.add((word + "\0\1").getBytes(UTF_8));
+        try {
+            if (word.matches("-?[0-9]+")) {
+                parts.add(ofNumber(Long.parseLong(word)));
+            } else if (word.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}|0x\\p{XDigit}+")) {
+                parts.add(HexFormat.of().parseHex(word.replaceAll("^0x|-", "")));
+            } else if (word.matches("true|false")) {
+                parts.add(new byte[] {(byte) (word.equals("true") ? 1 : 0)});
+            } else if (word.contains("T")) {
+                Instant time = Instant.parse(word);
+                parts.add(join(ofNumber(time.getEpochSecond()), ofNumber(time.getNano())));
+            } else {
+                parts.add(ofNumber(LocalDate.parse(word).toEpochDay()));
+            }
+        } catch (IllegalArgumentException | DateTimeException _) {
+            // It can only be a string.
+        }
+        return parts;
+    }
+
+    private static byte[] join(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
     }
 
     /** Any other key is shown in hexadecimal. */

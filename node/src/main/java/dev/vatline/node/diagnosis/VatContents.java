@@ -36,7 +36,7 @@ public record VatContents(
         Part<Message> messages) {
     public static final int MOST = 10_000;
 
-    private static final int VALUE_BYTES = 16 << 10;
+    static final int VALUE_BYTES = 16 << 10;
     private static final int LISTED_TABLE_ROWS = 5;
 
     /** Some of a list. {@code next} is the name that the rest starts at, or null if there is no more. */
@@ -128,7 +128,7 @@ public record VatContents(
         return contents;
     }
 
-    private static Fact.Hosted find(Probe probe, String name) {
+    static Fact.Hosted find(Probe probe, String name) {
         List<Fact.Hosted> found = new ArrayList<>();
         probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(name), (_, fact) -> {
             if (fact instanceof Fact.Hosted vat && vat.name().equals(name) && !vat.isEnding()) {
@@ -189,7 +189,7 @@ public record VatContents(
                     Names.show(state.owner()),
                     Words.label(state.value()),
                     state.value().sizeBytes(),
-                    saved instanceof List<?> parts ? parts.getLast() : saved,
+                    saved instanceof List<?> parts ? PlainValues.fieldsOf(parts) : saved,
                     table.stream().limit(rows).map(VatContents::row).toList(),
                     table.size() > rows);
         });
@@ -220,7 +220,7 @@ public record VatContents(
         return tables;
     }
 
-    private static TableRow row(Fact.Saved row) {
+    static TableRow row(Fact.Saved row) {
         return new TableRow(TableKeys.table(row.key()), TableKeys.show(TableKeys.key(row.key())), plain(row.value()));
     }
 
@@ -244,7 +244,7 @@ public record VatContents(
                 entry.cut().isEmpty() ? null : entry.cut());
     }
 
-    private static Continuation continuation(Probe probe, int kernel, Fact.Continuing step) {
+    static Continuation continuation(Probe probe, int kernel, Fact.Continuing step) {
         // A session's only continuations are those that forget its idempotency keys.
         boolean isExpiry = step.object() == Names.NONE;
         return new Continuation(
@@ -270,7 +270,7 @@ public record VatContents(
                 frame.space() == Space.OPEN_CALLS);
     }
 
-    private static @Nullable Object plain(Excerpt value) {
+    static @Nullable Object plain(Excerpt value) {
         if (!value.isWhole()) {
             return Map.of("$omitted_bytes", value.sizeBytes());
         }

@@ -4,6 +4,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.examine.Fact;
 import dev.vatline.kernel.examine.Query;
 import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.store.SavedSizes;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.load.ListedMove;
 import java.util.Comparator;
@@ -111,7 +112,7 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
         Map<Long, Sums> sums = new HashMap<>();
         Set<Integer> kernels = new TreeSet<>();
         probe.sweep(probe.kernels(), Query.of(Range.all(Space.VATS)).named(prefix), (kernel, fact) -> {
-            if (fact instanceof Fact.Hosted vat && vat.id() != Names.systemVat(kernel)) {
+            if (fact instanceof Fact.Hosted vat && !Names.isSystemVat(vat.id())) {
                 Sums own = sums.computeIfAbsent(vat.id(), _ -> new Sums());
                 own.vat = vat;
                 own.kernel = kernel;
@@ -178,8 +179,8 @@ public record VatSizes(List<Row> vats, long count, List<ListedMove> moves, List<
                     sums.rows.merge(total.space(), total.rows(), Long::sum);
                     sums.savedBytes += total.bytes();
                 });
-            case Fact.Sizes sizes ->
-                update(all, sizes.vat(), sums -> {
+            case Fact.Sizes(long vat, SavedSizes.Totals sizes) ->
+                update(all, vat, sums -> {
                     sums.rows.put(Space.STATES, sizes.objects());
                     sums.rows.put(Space.OBJECT_ROWS, sizes.tableRows());
                     sums.rows.put(Space.ENTRIES, sizes.references());

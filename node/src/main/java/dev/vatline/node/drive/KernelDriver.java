@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one kernel for as long as its replica leads. This is the only way out of a kernel, and it keeps one rule: nothing
- * leaves before the batch that made it has committed. A packet that is delegated waits for that at a follower, and a
- * preview tells only of what another kernel has committed.
+ * leaves before the batch that made it has committed. A packet that is delegated waits for that at a follower, or makes the
+ * neighbour that runs it wait. A preview tells only of what another kernel has committed.
  *
  * <p>Input is handed over as it arrives, and one step follows when the loop has nothing more to read. So a lone call is
  * sealed at once, and batches grow by themselves under load.
@@ -55,7 +55,7 @@ public final class KernelDriver {
     public interface Outlet {
         void send(Output.ForKernel packet);
 
-        /** Offers a packet before its batch is proposed. Returns true if it will travel with that batch's commit. */
+        /** Offers a packet before its batch is proposed. Returns true if it need not be sent after the commit. */
         boolean delegate(Output.ForKernel packet);
 
         /** The kernel threw, and the driver has stopped. Its uncommitted rows must be dropped. */
@@ -161,8 +161,8 @@ public final class KernelDriver {
     }
 
     /** Throws {@link MalformedException} if the packet is, and then nothing has changed. */
-    public void receive(int peer, byte[] packet) {
-        take(packet, _ -> kernel.receive(peer, packet));
+    public void receive(int peer, byte[] packet, boolean isFinal) {
+        take(packet, isFinal ? _ -> kernel.receive(peer, packet) : _ -> kernel.receiveEarly(peer, packet));
     }
 
     public void routeChanged(int peer) {
@@ -212,12 +212,21 @@ public final class KernelDriver {
         }));
     }
 
+    public void sealNow() {
+        tell(_ -> seal());
+    }
+
     /** Seals at once, and gives {@code then} the rows as sealed. They are committed only after a later {@link #confirm}. */
     public void cut(Consumer<View> then) {
         tell(_ -> {
             readers.addFirst(() -> then.accept(leadership.view()));
             seal();
         });
+    }
+
+    /** Tells clients nothing more until the result is run, which must be done once. */
+    public Runnable withholdFromClients() {
+        return pressure.withhold();
     }
 
     /** Runs {@code then} once all that is sealed has committed, and if this leader had not been replaced by now. */
@@ -316,8 +325,8 @@ public final class KernelDriver {
                 wakeWithin(gatherNanos);
             }
         }
-        hasMoreWork |= pressure.portion.stepEnded(pressure.clock);
-        hasMoreWork |= pressure.clientPortion.stepEnded(pressure.clock);
+        hasMoreWork |= pressure.portion.stepEnded();
+        hasMoreWork |= pressure.clientPortion.stepEnded();
         hasMoreWork |= !heldBack.isEmpty() && hasRoom() && resumeClients();
         if (hasMoreWork) {
             queueStep();

@@ -7,12 +7,14 @@ import dev.vatline.kernel.flow.Portion;
 import dev.vatline.kernel.flow.StepTimer;
 import dev.vatline.log.Leadership;
 import dev.vatline.platform.Loop;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A driver's measure of its step's time, of its log's strain, and of the bytes on their way to its clients. */
 final class LoopPressure implements Pressure {
@@ -20,12 +22,12 @@ final class LoopPressure implements Pressure {
     private static final int LARGE_BACKLOG_BYTES = 16 << 10;
 
     final StepTimer timer = new StepTimer();
-    final Portion portion = new Portion();
+    final Portion portion = new Portion(this::nanos);
 
     /** For clients' large packets. */
-    final Portion clientPortion = new Portion();
+    final Portion clientPortion = new Portion(this::nanos);
 
-    final LongSupplier clock;
+    private final LongSupplier clock;
 
     private final BooleanSupplier isLogStrained;
     private final BooleanSupplier isLinkBehind;
@@ -39,6 +41,9 @@ final class LoopPressure implements Pressure {
 
     private long committingBytes;
 
+    /** Present while nothing may go to clients. */
+    private @Nullable List<Runnable> withheld;
+
     LoopPressure(Loop loop, Leadership leadership, Kernel kernel, Map<Long, KernelDriver.Client> clients) {
         clock = loop::steadyNanos;
         isLogStrained = leadership::isStrained;
@@ -49,23 +54,42 @@ final class LoopPressure implements Pressure {
     }
 
     boolean admitsLargePacket() {
-        return clientPortion.hasRoom(clock, isLogOrLinkStrained, isLinkBehind);
+        return clientPortion.hasRoom(isLogOrLinkStrained, isLinkBehind);
     }
 
     void sealed(List<Output> outputs) {
-        portion.sealed(nanos());
-        clientPortion.sealed(nanos());
+        timer.sealed(nanos());
+        portion.sealed();
+        clientPortion.sealed();
         for (Output output : outputs) {
             committingBytes += output instanceof Output.ForClient packet ? packet.packet().length : 0;
         }
     }
 
+    /** Keeps clients' packets in order, until the result is run. */
+    Runnable withhold() {
+        List<Runnable> deliveries = new ArrayList<>();
+        withheld = deliveries;
+        return () -> {
+            withheld = null;
+            deliveries.forEach(Runnable::run);
+        };
+    }
+
     void deliver(Output.ForClient packet) {
+        if (withheld != null) {
+            withheld.add(() -> deliver(packet));
+            return;
+        }
         committingBytes -= packet.packet().length;
         deliver(packet.connection(), packet.packet());
     }
 
     void deliver(long connection, byte[] packet) {
+        if (withheld != null) {
+            withheld.add(() -> deliver(connection, packet));
+            return;
+        }
         KernelDriver.Client client = clients.get(connection);
         if (client != null) {
             client.deliver(packet);
@@ -87,7 +111,7 @@ final class LoopPressure implements Pressure {
 
     @Override
     public boolean admitsHeavyWork() {
-        return portion.hasRoom(clock, isLogStrained, isLinkBehind);
+        return portion.hasRoom(isLogStrained, isLinkBehind);
     }
 
     @Override

@@ -43,8 +43,9 @@ public final class LoadHistory {
         List<LoadReport.Work> kernels = new ArrayList<>();
         work.forEach((kernel, periods) -> kernels.add(new LoadReport.Work(
                 kernel,
-                summary(periods, BusyShare::whole),
-                summary(periods, BusyShare::inVats),
+                summary(periods, share -> 1e6 * share.whole()),
+                summary(periods, share -> 1e6 * share.inVats()),
+                summary(periods, BusyShare::stepsPerSecond).median(),
                 periods.size() == WORK_PERIODS)));
         return new LoadReport(
                 loops,
@@ -62,10 +63,10 @@ public final class LoadHistory {
     }
 
     private static LoadReport.Figure summary(Deque<BusyShare> periods, ToDoubleFunction<BusyShare> part) {
-        int[] micros = periods.stream()
-                .mapToInt(share -> (int) (1e6 * part.applyAsDouble(share)))
+        int[] sorted = periods.stream()
+                .mapToInt(share -> (int) part.applyAsDouble(share))
                 .sorted()
                 .toArray();
-        return new LoadReport.Figure(micros[micros.length / 2], (micros[micros.length - 1] - micros[0]) / 2);
+        return new LoadReport.Figure(sorted[sorted.length / 2], (sorted[sorted.length - 1] - sorted[0]) / 2);
     }
 }

@@ -5,7 +5,7 @@ import dev.vatline.base.Encoder;
 import java.util.List;
 
 /**
- * What a node says of its load with each check-in: about fifteen bytes, and fifteen more for each kernel that it leads. The node
+ * What a node says of its load with each check-in: about fifteen bytes, and twenty more for each kernel that it leads. The node
  * does the smoothing, so a new leader of the map knows as much as the last one after one check-in.
  *
  * @param speed the better of the last two periods
@@ -31,9 +31,10 @@ public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<W
     /**
      * One kernel's time on its leader's loop.
      *
+     * @param stepsPerSecond its vats' turns and pieces of mail
      * @param isSteady whether this leader has measured enough periods for the figures to ignore a burst
      */
-    public record Work(int kernel, Figure whole, Figure inVats, boolean isSteady) {}
+    public record Work(int kernel, Figure whole, Figure inVats, int stepsPerSecond, boolean isSteady) {}
 
     public void write(Encoder out) {
         out.number(loops - 1L);
@@ -42,7 +43,7 @@ public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<W
             to.number(work.kernel);
             work.whole.write(to);
             work.inVats.write(to);
-            to.flag(work.isSteady);
+            to.number(work.stepsPerSecond).flag(work.isSteady);
         });
     }
 
@@ -52,6 +53,7 @@ public record LoadReport(int loops, Speed speed, Speed best, Speed worst, List<W
                 Speed.read(in),
                 Speed.read(in),
                 Speed.read(in),
-                in.list(from -> new Work(from.count(), Figure.read(from), Figure.read(from), from.flag())));
+                in.list(from ->
+                        new Work(from.count(), Figure.read(from), Figure.read(from), from.count(), from.flag())));
     }
 }

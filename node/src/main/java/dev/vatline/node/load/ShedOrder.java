@@ -6,6 +6,9 @@ import java.util.List;
 
 /** Tells a kernel's leader how much of its work to give to which kernels. It picks the vats itself. */
 public record ShedOrder(int kernel, List<Portion> portions, String reason) {
+    /** The work leaves evenly over this long. So a node that has just started compiles under a light load, and few calls meet a move. */
+    public static final int SECONDS = 9;
+
     /**
      * What one other kernel should get, in thousandths of the work.
      *

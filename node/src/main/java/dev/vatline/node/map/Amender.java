@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
@@ -35,10 +36,12 @@ final class Amender {
 
     private final CharterDraft draft;
     private final CheckIns roll;
+    private final Retirements retirements;
 
     private Amender(CharterDraft draft, CheckIns roll) {
         this.draft = draft;
         this.roll = roll;
+        retirements = new Retirements(draft);
     }
 
     static Charter amend(Charter charter, Amendment amendment, CheckIns roll) throws Objection {
@@ -56,6 +59,9 @@ final class Amender {
             }
             case Amendment.Repaired(List<Integer> kernels) -> amender.repaired(kernels);
             case Amendment.Place(Placement placement) -> amender.place(placement);
+            case Amendment.Retire(List<Integer> kernels, String region) -> amender.retirements.start(kernels, region);
+            case Amendment.Keep(List<Integer> kernels) -> amender.retirements.cancel(kernels);
+            case Amendment.Advance it -> amender.retirements.advance(it.kernel(), it.stage(), it.hasStranded());
         }
         return amender.draft.finish();
     }
@@ -102,8 +108,12 @@ final class Amender {
                                     && roll.isPresent(other.id())
                                     && !seat.replicas().contains(other.id()));
             if (!canCross && others.stream().allMatch(other -> seat.replicas().contains(other.id()))) {
-                throw new Objection("no other running node in %s can take %s's replica of %s: add a node there first"
-                        .formatted(node.region(), node.name(), Charter.show(seat.kernel())));
+                throw new Objection("no other running node in %s can take %s's replica of %s: add a node there first%s"
+                        .formatted(
+                                node.region(),
+                                node.name(),
+                                Charter.show(seat.kernel()),
+                                seat.kernel() == Charter.KEEPERS ? "" : ", or see `vatline retire --help`"));
             }
         }
         draft.put(node.with(Standing.DRAINING));
@@ -139,20 +149,33 @@ final class Amender {
 
     private void abandon(List<Integer> kernels) throws Objection {
         List<Seat> lost = new ArrayList<>();
-        for (int kernel : new TreeSet<>(kernels)) {
+        Set<Integer> named = new TreeSet<>(kernels);
+        for (int kernel : named) {
             if (kernel >= draft.kernels().size()) {
                 throw new Objection("there is no kernel " + kernel);
             }
             Seat seat = draft.kernels().get(kernel);
-            if (Planner.canChange(seat, roll)) {
+            Optional<Integer> partner = retirements.partnerOf(kernel);
+            if (partner.isPresent() && !named.contains(partner.get())) {
+                throw new Objection(
+                        "kernels %d and %d are in the middle of a merge, and can only be abandoned together: name both, or restore a backup"
+                                .formatted(kernel, partner.get()));
+            }
+            if (Planner.canChange(seat, roll)
+                    && partner.filter(
+                                    other -> !Planner.canChange(draft.kernels().get(other), roll))
+                            .isEmpty()) {
                 throw new Objection(
                         "kernel %d is not lost: most of its replicas were heard from moments ago".formatted(kernel));
             }
-            if (!seat.isAbandoned()) {
+            if (!seat.isGone()) {
                 lost.add(seat);
-                draft.put(new Seat(kernel, seat.region(), List.of(), List.of()));
             }
         }
+        lost.forEach(seat -> draft.put(new Seat(seat.kernel(), seat.region(), List.of(), List.of())));
+        retirements
+                .abandon(lost.stream().map(Seat::kernel).collect(Collectors.toSet()))
+                .forEach(kernel -> lost.add(draft.kernels().get(kernel)));
         List<Seat> survivors = draft.liveKernels();
         List<Integer> silent = survivors.stream()
                 .filter(seat -> !Planner.canChange(seat, roll))

@@ -7,8 +7,11 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Heir;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.Retiree;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The next version of a charter, while it is being edited. */
 final class CharterDraft {
@@ -20,6 +23,7 @@ final class CharterDraft {
 
     final List<Token> tokens;
     final List<Heir> heirs;
+    final SortedMap<Integer, Retiree> retirees;
 
     private final Charter base;
     private final List<List<Integer>> firstMembers;
@@ -31,6 +35,7 @@ final class CharterDraft {
         seats = base.seats();
         tokens = new ArrayList<>(base.tokens());
         heirs = new ArrayList<>(base.map().heirs());
+        retirees = new TreeMap<>(base.map().retirees());
         firstMembers = new ArrayList<>(base.firstMembers());
     }
 
@@ -46,13 +51,13 @@ final class CharterDraft {
         return seats.subList(1, seats.size());
     }
 
-    /** The keepers' seat, and those of the kernels that have not been abandoned. */
+    /** The keepers' seat, and those of the kernels that have not been abandoned or retired. */
     List<Seat> liveSeats() {
-        return seats.stream().filter(seat -> !seat.isAbandoned()).toList();
+        return seats.stream().filter(seat -> !seat.isGone()).toList();
     }
 
     List<Seat> liveKernels() {
-        return kernels().stream().filter(seat -> !seat.isAbandoned()).toList();
+        return kernels().stream().filter(seat -> !seat.isGone()).toList();
     }
 
     void addKernel(String region, List<Integer> replicas) {
@@ -66,12 +71,13 @@ final class CharterDraft {
                 && seats.equals(base.seats())
                 && tokens.equals(base.tokens())
                 && heirs.equals(base.map().heirs())
+                && retirees.equals(base.map().retirees())
                 && layout.equals(base.layout())) {
             return base;
         }
         ClusterMap old = base.map();
-        ClusterMap map =
-                new ClusterMap(old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs);
+        ClusterMap map = new ClusterMap(
+                old.cluster(), old.version() + 1, old.directoryKernels(), nodes, kernels(), heirs, retirees);
         return new Charter(
                 base.fingerprint(), layout, map, seats.getFirst(), firstMembers, tokens, base.restoredKernels());
     }

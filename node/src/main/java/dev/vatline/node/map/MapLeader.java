@@ -1,6 +1,9 @@
 package dev.vatline.node.map;
 
 import dev.vatline.log.Leadership;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.audit.KeeperEntries;
 import dev.vatline.node.balance.Decision;
 import dev.vatline.node.balance.Measurements;
 import dev.vatline.node.balance.Rests;
@@ -16,6 +19,7 @@ import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.platform.wire.ClusterMap.Standing;
+import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -52,6 +56,8 @@ public final class MapLeader {
     private final VatBalancer vats = new VatBalancer(measurements);
     private final List<ListedMove> vatMoves = new ArrayList<>();
     private final MoveLog moveLog;
+    private final StartedKernels started;
+    private final KeeperEntries auditLog;
     private Charter latest;
     private int lastSummoned;
     private Loop.Timer timer;
@@ -64,6 +70,8 @@ public final class MapLeader {
         this.outlet = outlet;
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis);
         moveLog = new MoveLog(leadership.rows());
+        started = new StartedKernels(leadership.rows());
+        auditLog = new KeeperEntries(leadership.rows());
         byte[] saved = leadership.rows().get(ROW);
         Charter committed = saved == null ? self.charter() : Charter.decode(saved);
         latest = committed;
@@ -78,6 +86,16 @@ public final class MapLeader {
 
     public void reported(int node, LoadReport load) {
         measurements.add(node, load);
+    }
+
+    void started(List<Integer> kernels) {
+        if (started.add(kernels)) {
+            leadership.commit(() -> {});
+        }
+    }
+
+    byte[] startedKernels() {
+        return started.encode();
     }
 
     /** Lists vats that a kernel has given to another. */
@@ -114,18 +132,40 @@ public final class MapLeader {
         return switch (amendment) {
             case Amendment.Drain _, Amendment.Replace _, Amendment.Abandon _, Amendment.Place _ ->
                 roll.isComplete(latest.map());
-            case Amendment.Add _, Amendment.Issue _, Amendment.Revoke _, Amendment.Repaired _ -> true;
+            case Amendment.Add _,
+                    Amendment.Issue _,
+                    Amendment.Revoke _,
+                    Amendment.Repaired _,
+                    Amendment.Retire _,
+                    Amendment.Keep _,
+                    Amendment.Advance _ -> true;
         };
     }
 
     /** Runs {@code then} with an objection, or with null once the amendment has committed. */
-    public void amend(Amendment amendment, Consumer<@Nullable String> then) {
+    public void amend(String who, Amendment amendment, Consumer<@Nullable String> then) {
         refresh();
         try {
-            commit(Amender.amend(latest, amendment, roll), () -> then.accept(null));
+            Charter next = Amender.amend(latest, amendment, roll);
+            if (next.version() > latest.version()) {
+                auditLog.add(loop.wallMillis(), who, amendment);
+            }
+            commit(next, () -> then.accept(null));
         } catch (Amender.Objection objection) {
             then.accept(objection.getMessage());
         }
+    }
+
+    /** Adds to the audit log, and runs {@code then} once that has committed. */
+    public void keep(AuditEntry entry, Runnable then) {
+        auditLog.add(entry);
+        leadership.commit(then);
+    }
+
+    /** Gives a page of the audit log, once a majority has shown that this leader has all of it. */
+    public void readEntries(AdminRequest.ReadEntries from, Consumer<AdminReply> then) {
+        AdminReply page = auditLog.read(from);
+        leadership.confirm(() -> then.accept(page));
     }
 
     public void stop() {

@@ -19,6 +19,8 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,6 +72,7 @@ public final class MapSync implements MapLeader.Outlet {
     private final Routes routes;
     private final long checkInMillis;
     private final Listener listener;
+    private final Set<Integer> started = new TreeSet<>();
     private LoadReport load = LoadReport.NONE;
     private boolean isMeasuring;
     private long savedVersion;
@@ -94,7 +97,7 @@ public final class MapSync implements MapLeader.Outlet {
         savedVersion = self.charter().version();
     }
 
-    /** Whether a charter is recent enough to name every node that could have a group's history. Any loop may ask. */
+    /** Whether a group whose members have no history may be founded. Any loop may ask. */
     public boolean mayFound(Charter charter, int group) {
         return witnesses.allowFounding(charter, group);
     }
@@ -138,9 +141,10 @@ public final class MapSync implements MapLeader.Outlet {
                 }
             }
             case PeerMessage.CharterCopy(byte[] charter) -> offered(charter);
-            case PeerMessage.CheckIn(LoadReport report) -> {
+            case PeerMessage.CheckIn(LoadReport report, List<Integer> kernels) -> {
                 if (keeper != null) {
                     keeper.reported(sender.node(), report);
+                    keeper.started(kernels);
                 }
                 count(sender, keeper);
             }
@@ -156,14 +160,14 @@ public final class MapSync implements MapLeader.Outlet {
                     keeper.moved(move);
                 }
             }
-            case PeerMessage.Counted(long version, long term) -> {
+            case PeerMessage.Counted(long version, long term, byte[] kernels) -> {
                 unansweredCheckIns = 0;
                 routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
                 if (version <= self.charter().version()) {
                     confirmedMillis = loop.steadyMillis();
                 }
-                if (witnesses.keeperHas(version)) {
+                if (witnesses.keeperHas(version, kernels)) {
                     listener.charterChanged();
                 }
                 sweepIfCurrent(version);
@@ -189,7 +193,14 @@ public final class MapSync implements MapLeader.Outlet {
 
     public void checkIn() {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            routes.send(Charter.KEEPERS, new PeerMessage.CheckIn(load), true);
+            routes.send(Charter.KEEPERS, new PeerMessage.CheckIn(load, List.copyOf(started)), true);
+        }
+    }
+
+    /** A group has begun to serve here. */
+    public void started(int group) {
+        if (group != Charter.KEEPERS && started.add(group)) {
+            checkIn();
         }
     }
 
@@ -279,7 +290,7 @@ public final class MapSync implements MapLeader.Outlet {
             sender.reply(new PeerMessage.Here(self.charter().version()));
         } else {
             keeper.checkedIn(sender.node());
-            sender.reply(new PeerMessage.Counted(self.charter().version(), leader.term()));
+            sender.reply(new PeerMessage.Counted(self.charter().version(), leader.term(), keeper.startedKernels()));
         }
     }
 

@@ -136,9 +136,9 @@ final class Planner {
     private void addKernels(String region) {
         List<Integer> usable = usable(region);
         long wanted = (long) usable.size() * draft.layout.kernelsPerNode();
-        long existing = draft.liveKernels().stream()
-                .filter(seat -> seat.region().equals(region))
-                .count();
+        Retirements retirements = new Retirements(draft);
+        // A kernel that is being merged must know of all the others.
+        long existing = retirements.isAnyMerging() ? wanted : retirements.countKernels(region);
         for (long i = existing; i < wanted && draft.kernels().size() < Names.MAX_KERNELS; i++) {
             List<Integer> replicas = new ArrayList<>();
             replicas.add(Collections.min(usable, fewest(ledBy)));

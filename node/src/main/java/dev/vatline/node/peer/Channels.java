@@ -10,6 +10,7 @@ import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +63,8 @@ public final class Channels {
     private final Map<Origin, PeerConnection> accepted = new LinkedHashMap<>();
     private final Set<PeerConnection> open = new LinkedHashSet<>();
     private final Set<PeerConnection> watched = new LinkedHashSet<>();
+
+    private final Map<String, RegionSilence> regions = new HashMap<>();
 
     /** Why each node that cannot be reached was last logged, so that it is not logged at every attempt. */
     private final Map<Integer, String> complaints = new LinkedHashMap<>();
@@ -210,6 +213,11 @@ public final class Channels {
         PeerConnection line = new PeerConnection(this, node, hello.lane(), false, _ -> connection);
         loop.execute(() -> adopt(line, new Origin(node, hello.lane(), hello.loop())));
         return line;
+    }
+
+    RegionSilence regionOf(int node) {
+        Member member = member(node);
+        return regions.computeIfAbsent(member == null ? "" : member.region(), _ -> new RegionSilence());
     }
 
     PeerMessage.Here here() {

@@ -98,7 +98,14 @@ public final class Copies {
         second = now;
         if (copiesThisSecond <= (isLossy() ? MAX_COPIES_PER_SECOND : SAMPLES_PER_SECOND)) {
             LinkPacket copy = new LinkPacket(
-                    sent.group(), sent.from(), sent.term(), sent.serial(), true, sent.stamp(), sent.packet());
+                    sent.group(),
+                    sent.from(),
+                    sent.term(),
+                    sent.serial(),
+                    true,
+                    sent.stamp(),
+                    sent.earlyBatch(),
+                    sent.packet());
             funnels.send(node, Lane.COPIES, copy, false);
         }
     }
@@ -186,9 +193,11 @@ public final class Copies {
         }
     }
 
-    /** What a crowd loses or delays, more packets would not mend. */
+    /** A twin that comes late suggests loss, unless crowding or a cut explains it. Second copies would not help with those. */
     void noteTwin(Sender sender, long firstBeat) {
-        if (beats - firstBeat >= LATE_BEATS && !funnels.isCrowded(sender)) {
+        if (beats - firstBeat >= LATE_BEATS
+                && !funnels.isCrowded(sender)
+                && !channels.regionOf(sender.node()).isCutOff(loop.steadyMillis())) {
             lossSeen();
             sender.reply(new PeerMessage.Lossy());
         }

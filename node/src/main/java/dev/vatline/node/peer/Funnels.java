@@ -119,9 +119,14 @@ public final class Funnels {
         return last != null && last.funnel != offer.node();
     }
 
+    /** Whether another node passed a message on for its sender. */
+    static boolean isRelayed(Sender sender) {
+        return sender instanceof Beyond;
+    }
+
     /** Whether a packet came through a funnel, or to a loop that has a crowd. */
     boolean isCrowded(Sender sender) {
-        return sender instanceof Beyond || crowding.isCrowded();
+        return isRelayed(sender) || crowding.isCrowded();
     }
 
     /** Notes the way by which a packet for one of this loop's kernels came. */

@@ -4,6 +4,7 @@ import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.node.charter.Labels;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.Precedence;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class PeerConnection implements Connection.Listener, Sender {
 
     private int largestPacketBytes;
     private @Nullable String refusal;
+    private @Nullable RegionSilence region;
 
     PeerConnection(
             Channels channels, int node, Lane lane, boolean isDialled, Function<PeerConnection, Connection> open) {
@@ -124,7 +126,9 @@ final class PeerConnection implements Connection.Listener, Sender {
         long allowanceMillis = isAnswered ? largestPacketBytes / SLOWEST_BYTES_PER_MILLI : 0;
         boolean isLong = silentMillis > PeerPolicy.UNREACHABLE_MILLIS + allowanceMillis;
         if (owesAnswer) {
-            if (silentMillis > PeerPolicy.SILENT_MILLIS || (isLong && connection.mayBeUnreachable())) {
+            region().unanswered(silentSinceMillis, nowMillis);
+            if (silentMillis > PeerPolicy.SILENT_MILLIS
+                    || (isLong && connection.mayBeUnreachable() && isWorthReplacing(nowMillis))) {
                 close("it does not answer");
             } else if (silentMillis > PING_AFTER_MILLIS && !expectAnswer()) {
                 ping();
@@ -157,6 +161,7 @@ final class PeerConnection implements Connection.Listener, Sender {
             return;
         }
         largestPacketBytes = Math.max(largestPacketBytes, packet.length);
+        region().heard(channels.loop.steadyMillis());
         silentSinceMillis = NEVER;
         owesAnswer = false;
         isPinged = false;
@@ -178,6 +183,19 @@ final class PeerConnection implements Connection.Listener, Sender {
             isClosed = true;
             channels.closed(this, refusal == null ? reason : "it refused this node: " + refusal);
         }
+    }
+
+    /** A connection between replicas is always replaced: there are few, and a log reacts quickly when one closes. */
+    private boolean isWorthReplacing(long nowMillis) {
+        return !isAnswered || lane.precedence == Precedence.REPLICA || region().allowsReplacement(nowMillis);
+    }
+
+    /** The constructor may run on another loop, and so cannot look it up. */
+    private RegionSilence region() {
+        if (region == null) {
+            region = channels.regionOf(node);
+        }
+        return region;
     }
 
     private void handle(PeerMessage.OfLine message) {

@@ -2,6 +2,7 @@ package dev.vatline.node.peer;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -61,9 +62,23 @@ public sealed interface PeerMessage {
      * @param term of the sender's leadership, so that every packet tells where to answer
      * @param serial counts the packets that await an answer, so that a second copy can be known. Zero for the others.
      * @param stamp the backup for which the sender has just cut, or zero
+     * @param earlyBatch the number of the batch that made it, if that was not yet final
      */
-    record LinkPacket(int group, int from, long term, long serial, boolean isCopy, long stamp, byte[] packet)
-            implements ForGroup {}
+    record LinkPacket(
+            int group, int from, long term, long serial, boolean isCopy, long stamp, long earlyBatch, byte[] packet)
+            implements ForGroup {
+        public static final long FINAL = 0;
+
+        public LinkPacket(int group, int from, long term, long serial, boolean isCopy, long stamp, byte[] packet) {
+            this(group, from, term, serial, isCopy, stamp, FINAL, packet);
+        }
+    }
+
+    /** The batches of one term of kernel {@code from} are final up to one number, and dead after another. */
+    record Notice(int group, int from, long term, long finalThrough, long lastPossible) implements ForGroup {}
+
+    /** Kernel {@code from} asks for a {@link Notice} that decides one of the group's batches. */
+    record Inquiry(int group, int from, long term, long number) implements ForGroup {}
 
     /**
      * One packet between a group's replicas.
@@ -114,11 +129,14 @@ public sealed interface PeerMessage {
      */
     record Relayed(int from, int to, boolean isInward, Lane lane, byte[] message) implements PeerMessage {}
 
-    /** Tells the leading keeper that the sender is alive, and how busy. */
-    record CheckIn(LoadReport load) implements OfMap {}
+    /** Copies of packets from one of the sender's kernels, for the receiver to keep in {@link Escrow}. */
+    record Entrusted(int kernel, List<Relayed> packets) implements PeerMessage {}
 
-    /** The leading keeper's answer to {@link CheckIn}, and so proof that no newer charter is known. */
-    record Counted(long charterVersion, long term) implements OfMap {}
+    /** Tells the leading keeper that the sender is alive, how busy, and which kernels its process has run. */
+    record CheckIn(LoadReport load, List<Integer> started) implements OfMap {}
+
+    /** The leading keeper's answer to {@link CheckIn}, and so proof that no newer charter is known. It has a bit for each kernel that has served. */
+    record Counted(long charterVersion, long term, byte[] started) implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */
     record Fetch(long charterVersion) implements OfMap {}
@@ -170,7 +188,16 @@ public sealed interface PeerMessage {
             case Here(long charterVersion) -> out.tag(3).number(charterVersion);
             case LinkPacket link -> {
                 out.tag(Tags.LINK_PACKET).number(link.group).number(link.from).number(link.term);
-                out.number(link.serial).flag(link.isCopy).number(link.stamp).bytes(link.packet);
+                out.number(link.serial).flag(link.isCopy).number(link.stamp);
+                out.number(link.earlyBatch).bytes(link.packet);
+            }
+            case Notice notice -> {
+                out.tag(Tags.NOTICE).number(notice.group).number(notice.from).number(notice.term);
+                out.number(notice.finalThrough).number(Long.MAX_VALUE - notice.lastPossible);
+            }
+            case Inquiry inquiry -> {
+                out.tag(Tags.INQUIRY).number(inquiry.group).number(inquiry.from);
+                out.number(inquiry.term).number(inquiry.number);
             }
             case Replication(int group, long serial, byte[] packet) ->
                 out.tag(Tags.REPLICATION).number(group).number(serial).bytes(packet);
@@ -184,6 +211,13 @@ public sealed interface PeerMessage {
             case Resigned(int group, long term) -> out.tag(14).number(group).number(term);
             case Excuse(int group, boolean isMutual) ->
                 out.tag(Tags.EXCUSE).number(group).flag(isMutual);
+            case Entrusted(int kernel, List<Relayed> packets) ->
+                out.tag(32)
+                        .number(kernel)
+                        .list(
+                                packets,
+                                (packet, to) ->
+                                        to.number(packet.from).number(packet.to).bytes(packet.message));
             case Lossy _ -> out.tag(6);
             case Enlist(int packetsPerSecond) -> out.tag(20).number(packetsPerSecond);
             case Enlisted _ -> out.tag(21);
@@ -192,7 +226,8 @@ public sealed interface PeerMessage {
                 out.tag(Tags.RELAYED).number(relayed.from).number(relayed.to).flag(relayed.isInward);
                 out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
             }
-            case CheckIn(LoadReport load) -> load.write(out.tag(7));
+            case CheckIn(LoadReport load, List<Integer> started) ->
+                load.write(out.tag(7).list(started, (kernel, to) -> to.number(kernel)));
             case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
             case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
             case Settled(Seat seat, long charterVersion) -> {
@@ -201,8 +236,8 @@ public sealed interface PeerMessage {
             }
             case Shed(ShedOrder order) -> order.write(out.tag(50));
             case Moved(ListedMove move) -> move.write(out.tag(51));
-            case Counted(long charterVersion, long term) ->
-                out.tag(13).number(charterVersion).number(term);
+            case Counted(long charterVersion, long term, byte[] started) ->
+                out.tag(13).number(charterVersion).number(term).bytes(started);
             case AskTime(long askedMillis) -> out.tag(40).number(askedMillis);
             case TellTime time ->
                 out.tag(41).number(time.askedMillis).number(time.wallMillis).number(time.agreedMillis);
@@ -224,7 +259,7 @@ public sealed interface PeerMessage {
 
     /** Whether a packet, from a node or a client, is one that may also be duplicated or overtaken. */
     static boolean isDatagram(byte[] packet) {
-        return packet.length > 0 && packet[0] >= Tags.REPLICATION_COPY && packet[0] <= Tags.EXCUSE;
+        return packet.length > 0 && packet[0] >= Tags.REPLICATION_COPY && packet[0] <= Tags.INQUIRY;
     }
 
     private static PeerMessage read(Decoder in) {
@@ -245,21 +280,39 @@ public sealed interface PeerMessage {
             case 31 -> new Diversion(in.count(), in.count(), in.count(), in.bytes());
             case 3 -> new Here(in.number());
             case Tags.LINK_PACKET ->
-                new LinkPacket(in.count(), in.count(), in.number(), in.number(), in.flag(), in.number(), in.bytes());
+                new LinkPacket(
+                        in.count(),
+                        in.count(),
+                        in.number(),
+                        in.number(),
+                        in.flag(),
+                        in.number(),
+                        in.amount(),
+                        in.bytes());
+            case Tags.NOTICE ->
+                new Notice(in.count(), in.count(), in.amount(), in.amount(), Long.MAX_VALUE - in.amount());
+            case Tags.INQUIRY -> new Inquiry(in.count(), in.count(), in.amount(), in.amount());
             case Tags.REPLICATION -> new Replication(in.count(), in.amount(), in.bytes());
             case Tags.REPLICATION_COPY -> new ReplicationCopy(in.count(), in.amount(), in.list(Decoder::bytes));
             case 4 -> new WhoLeads(in.count());
             case 5 -> new Leader(in.count(), in.count() - 1, in.number());
             case 14 -> new Resigned(in.count(), in.number());
             case Tags.EXCUSE -> new Excuse(in.count(), in.flag());
+            case 32 ->
+                new Entrusted(
+                        in.count(),
+                        in.list(each -> new Relayed(each.count(), each.count(), false, Lane.LINKS, each.bytes())));
             case 6 -> new Lossy();
-            case 7 -> new CheckIn(LoadReport.read(in));
+            case 7 -> {
+                List<Integer> started = in.list(from -> from.below(Names.MAX_KERNELS));
+                yield new CheckIn(LoadReport.read(in), started);
+            }
             case 8 -> new Fetch(in.number());
             case 9 -> new CharterCopy(in.bytes());
             case 10 -> new Settled(Seat.read(in), in.number());
             case 11 -> new Ask(in.number(), in.bytes());
             case 12 -> new Answer(in.number(), in.bytes());
-            case 13 -> new Counted(in.number(), in.number());
+            case 13 -> new Counted(in.number(), in.number(), in.bytes());
             case 20 -> new Enlist(in.count());
             case 21 -> new Enlisted();
             case 22 -> new Funnel(in.count(), in.count());
@@ -280,6 +333,8 @@ public sealed interface PeerMessage {
         private static final int REPLICATION = 65;
         private static final int RELAYED = 66;
         private static final int EXCUSE = 67;
+        private static final int NOTICE = 68;
+        private static final int INQUIRY = 69;
 
         private Tags() {}
     }

@@ -16,7 +16,8 @@ public final class PeerRouter implements Channels.Events {
      *
      * @param warmNodes a cluster of at most this many nodes opens its connections before they are needed
      */
-    public record Options(int warmNodes, boolean secondCopies, Crowding.Threshold crowd, boolean diverts) {}
+    public record Options(
+            int warmNodes, boolean secondCopies, Crowding.Threshold crowd, boolean diverts, boolean runsAhead) {}
 
     /** Is called on the router's loop. */
     public interface Listener extends Channels.Events {
@@ -25,7 +26,7 @@ public final class PeerRouter implements Channels.Events {
     }
 
     private final Self self;
-    private final int warmNodes;
+    private final Options options;
     private final Listener listener;
     private final SplittableRandom random;
     private final Channels channels;
@@ -33,6 +34,7 @@ public final class PeerRouter implements Channels.Events {
     private final Funnels funnels;
     private final Routes routes;
     private final Copies copies;
+    private final Escrow escrow;
     private final Releases releases;
     private final Announcements announcements;
 
@@ -47,12 +49,13 @@ public final class PeerRouter implements Channels.Events {
         this.self = self;
         this.listener = listener;
         this.random = random;
-        warmNodes = options.warmNodes;
+        this.options = options;
         channels = new Channels(loop, loopNumber, self, dialer, random, this, options.diverts);
         crowding = new Crowding(loop, self, channels, options.crowd);
         funnels = new Funnels(loop, self, channels, crowding);
         routes = new Routes(loop, self, channels, funnels, random, listener::routeChanged);
         copies = new Copies(loop, self, channels, funnels, options.secondCopies);
+        escrow = new Escrow(loop, self, channels);
         releases = new Releases(self, channels, routes, funnels, this);
         announcements = new Announcements(self, channels);
     }
@@ -73,8 +76,13 @@ public final class PeerRouter implements Channels.Events {
         return releases;
     }
 
-    /** Sends a kernel's packet, whose batch has committed, toward the leader of the kernel that it is for. */
-    public void send(int from, long term, long stamp, Output.ForKernel output) {
+    /** Not while packets are often lost, since each loss would then hold up the whole region. */
+    public boolean allowsEarlyPackets() {
+        return options.runsAhead && !copies.isLossFrequent();
+    }
+
+    /** Sends a kernel's packet toward the leader of the kernel that it is for. */
+    public void send(int from, long term, long earlyBatch, long stamp, Output.ForKernel output) {
         int to = output.peer();
         if (to < 0 || to >= self.map().kernels().size()) {
             // A kernel can hear of a new one before its node does. The link sends again.
@@ -82,9 +90,12 @@ public final class PeerRouter implements Channels.Events {
         }
         int leader = routes.leaderOf(to);
         long serial = output.awaited() ? copies.nextSerial(from, to, leader) : 0;
-        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, output.packet());
+        LinkPacket packet = new LinkPacket(to, from, term, serial, false, stamp, earlyBatch, output.packet());
         if (routes.send(to, packet, output.awaited())) {
             copies.offer(leader, packet);
+        }
+        if (serial != 0 && options.diverts && !crowding.isCrowded()) {
+            escrow.sent(leader, funnels.firstStop(leader, to), packet);
         }
     }
 
@@ -123,6 +134,9 @@ public final class PeerRouter implements Channels.Events {
 
     @Override
     public void received(Sender sender, PeerMessage message) {
+        if (!Funnels.isRelayed(sender)) {
+            escrow.heard(sender.node());
+        }
         switch (message) {
             case PeerMessage.ForGroup _, PeerMessage.ForNode _ -> listener.received(sender, message);
             case PeerMessage.Leader leader -> {
@@ -131,6 +145,7 @@ public final class PeerRouter implements Channels.Events {
             }
             case PeerMessage.Lossy _ -> copies.lossSeen();
             case PeerMessage.Relayed relayed -> funnels.received(sender, relayed, this::received);
+            case PeerMessage.Entrusted entrusted -> escrow.take(sender.node(), entrusted);
             case PeerMessage.Funnel offer -> routes.offered(sender.node(), offer);
             case PeerMessage.Enlist request -> crowding.asked(sender, request);
             case PeerMessage.Enlisted _ -> crowding.agreed(sender.node());
@@ -150,9 +165,9 @@ public final class PeerRouter implements Channels.Events {
     private void warm() {
         List<ClusterMap.Member> nodes = self.map().nodes().stream()
                 .filter(member -> member.standing() != ClusterMap.Standing.REMOVED)
-                .limit(warmNodes + 1L)
+                .limit(options.warmNodes + 1L)
                 .toList();
-        if (nodes.size() <= warmNodes) {
+        if (nodes.size() <= options.warmNodes) {
             for (ClusterMap.Member member : nodes) {
                 channels.warm(member.id(), Lane.LINKS);
                 copies.warm(member.id());

@@ -85,7 +85,7 @@ public final class Releases {
         return true;
     }
 
-    /** On the follower, once the packet's batch has committed. */
+    /** On the follower, once the packet's batch is final. */
     public void release(int leader, byte[] packet) {
         Origin origin = new Origin(leader, channels);
         try {
@@ -98,8 +98,12 @@ public final class Releases {
                 relay(leader, addressed);
             }
         } catch (MalformedException e) {
-            origin.reject(String.valueOf(e.getMessage()));
+            reject(leader, e);
         }
+    }
+
+    public void reject(int leader, MalformedException cause) {
+        new Origin(leader, channels).reject(String.valueOf(cause.getMessage()));
     }
 
     /** If this node cannot reach its neighbour, the leader still may. */

@@ -177,7 +177,7 @@ public final class Routes {
             Seat seat = self.charter().seat(group);
             route = new Route(
                     group,
-                    seat == null || seat.isAbandoned()
+                    seat == null || seat.isGone()
                             ? ClusterMap.NOBODY
                             : seat.replicas().getFirst());
             routes.put(group, route);
@@ -225,7 +225,7 @@ public final class Routes {
         for (Route route : List.copyOf(waiting)) {
             route.silentTicks = Math.min(route.silentTicks + 1, ASK_ALL_TICKS);
             Seat seat = self.charter().seat(route.group);
-            if (seat != null && seat.isAbandoned()) {
+            if (seat != null && seat.isGone()) {
                 route.isWaiting = false;
             } else if (route.silentTicks == PeerPolicy.ASK_LEADER_TICKS) {
                 funnels.check(route.group, changed);

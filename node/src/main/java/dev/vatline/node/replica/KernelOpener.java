@@ -19,7 +19,7 @@ public record KernelOpener(VatLog vatLog, Opening opening) {
 
     public static KernelOpener of(VatRuntime runtime) {
         return new KernelOpener(
-                runtime.log(), (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(id, settings), settings));
+                runtime.log(), (id, rows, settings) -> Kernel.open(id, rows, runtime.programs(settings), settings));
     }
 
     public Kernel open(int id, Rows rows, Settings settings) {

@@ -2,6 +2,7 @@ package dev.vatline.node.replica;
 
 import dev.vatline.base.MalformedException;
 import dev.vatline.kernel.LostHistoryException;
+import dev.vatline.kernel.MergeProgress;
 import dev.vatline.kernel.Output;
 import dev.vatline.kernel.flow.PeerPolicy;
 import dev.vatline.kernel.store.Restored;
@@ -11,6 +12,7 @@ import dev.vatline.log.ReplicaStatus;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.node.admin.ClockReport;
 import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.ahead.RunAhead;
 import dev.vatline.node.backup.Capture;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
@@ -34,12 +36,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One replica on this node, and while it leads, the kernel or the map's leader that runs on it. */
-public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet {
+public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet, RunAhead.Host {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
 
     /** Longer than a leader that has been replaced takes to find that out. */
@@ -64,6 +67,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
     private final int self;
     private final LogTransport transport;
     private final PeerRouter peers;
+    private final RunAhead ahead;
     private final Leaders leaders;
     private final Supplier<Recorder> recorders;
     private final Consumer<ReplicaHost> reopen;
@@ -89,6 +93,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
             Function<Replica.Listener, Replica> open,
             LogTransport transport,
             PeerRouter peers,
+            RunAhead ahead,
             Leaders leaders,
             Supplier<Recorder> recorders,
             Consumer<ReplicaHost> reopen) {
@@ -97,6 +102,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         this.node = node;
         this.transport = transport;
         this.peers = peers;
+        this.ahead = ahead;
         this.leaders = leaders;
         this.recorders = recorders;
         this.reopen = reopen;
@@ -109,6 +115,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         return capture;
     }
 
+    @Override
     public @Nullable KernelDriver driver() {
         return driver;
     }
@@ -117,7 +124,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         return mapLeader;
     }
 
-    /** It names itself only once it can take packets, so that whoever is told to send them again may do so at once. */
+    /** A leader names itself only once it can take packets, so that senders can send theirs again at once. */
     PeerMessage.Leader leader() {
         int leader = replica.leader();
         boolean isReady = leader == self ? isServing() : replica.term() != resignedTerm;
@@ -132,7 +139,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         replica.setRemoved(removed);
         replica.setPreferredLeader(seat.replicas().getFirst());
         replica.setMayFound(mayFound);
-        tellOfAbandoned();
+        tellOfGone();
     }
 
     /** Returns false for a question, and for a link's packet while no kernel runs here. Those are owed the leader's name. */
@@ -148,7 +155,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
                 transport.copies().take(sender, copy).forEach(packet -> replica.receive(sender.node(), packet));
             case PeerMessage.Excuse _ -> excuse(sender.node());
             case PeerMessage.Resigned resigned -> leaderResigned(sender.node(), resigned.term());
-            case PeerMessage.LinkPacket link when driver != null -> deliver(sender, link, driver);
+            case PeerMessage.Notice notice -> ahead.take(notice);
+            case PeerMessage.Inquiry inquiry -> ahead.take(sender, inquiry);
+            case PeerMessage.LinkPacket link when driver != null -> admit(sender, link);
             case PeerMessage.LinkPacket _, PeerMessage.WhoLeads _ -> {
                 return false;
             }
@@ -156,13 +165,22 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         return true;
     }
 
-    private void deliver(Sender sender, PeerMessage.LinkPacket link, KernelDriver running) {
+    private void admit(Sender sender, PeerMessage.LinkPacket link) {
         if (link.from() == link.group()) {
             throw new MalformedException("a packet from a kernel to itself");
         }
         if (peers.admit(sender, link)) {
+            ahead.take(sender, link);
+        }
+    }
+
+    @Override
+    public void deliver(PeerMessage.LinkPacket link, boolean isFinal, Consumer<KernelDriver> first) {
+        KernelDriver running = driver;
+        if (running != null) {
             capture.meet(link.stamp(), running);
-            running.receive(link.from(), link.packet());
+            first.accept(running);
+            running.receive(link.from(), link.packet(), isFinal);
         }
     }
 
@@ -195,7 +213,9 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
     /** Joins a client to the kernel or sends it to the leader, now or as soon as an election has ended. */
     public void attach(Visitor client) {
         int leader = leader().node();
-        if (driver != null) {
+        if (driver != null && driver.kernel().mergeProgress().compareTo(MergeProgress.MERGING) >= 0) {
+            client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is being merged into another");
+        } else if (driver != null) {
             client.serve(driver);
         } else if (!problem.isEmpty() && replica.leader() == self) {
             client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is not serving: " + problem);
@@ -215,18 +235,8 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         capture.tick();
         Charter charter = node.charter();
         Seat seat = charter.seat(group);
-        if (seat == null || seat.leaving().isEmpty() || leadership == null) {
-            return;
-        }
-        if (Set.copyOf(replica.status().voters()).equals(Set.copyOf(seat.replicas()))) {
-            Runnable report = () -> leaders.settled(seat, charter.version());
-            if (driver == null) {
-                report.run();
-            } else {
-                // One more commit puts it on a majority's disks that the change committed. Until then, a gate may need
-                // the old member. The keepers get theirs by recording the report.
-                driver.confirm(report);
-            }
+        if (seat != null && !seat.leaving().isEmpty() && leadership != null) {
+            leadership.confirmMembers(seat.replicas(), () -> leaders.settled(seat, charter.version()));
         }
     }
 
@@ -238,7 +248,10 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
                 isServing(),
                 status.leader() != Replica.NOBODY,
                 status.term(),
-                problem.isEmpty() ? status.problem() : problem,
+                Stream.of(problem, status.problem(), ahead.problem())
+                        .filter(each -> !each.isEmpty())
+                        .findFirst()
+                        .orElse(""),
                 status.awaited(),
                 status.followers().stream()
                         .filter(follower -> !follower.isCaughtUp())
@@ -290,21 +303,39 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
                 LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
             } else if (group == Charter.KEEPERS) {
                 mapLeader = leaders.startMap(granted);
+                started();
             } else if (!leaders.knowsTime()) {
                 problem = AWAITS_TIME;
             } else {
-                driver = leaders.startKernel(group, granted, loop, this, recorders.get());
-                tellOfAbandoned();
+                ahead.lead(granted, term, this);
             }
         } catch (RuntimeException | AssertionError e) {
             failed(e);
         }
-        if (isServing()) {
-            LOG.info("Leading {} in term {}", Charter.show(group), term);
-            warnIfAhead();
-            leaders.started(leader());
-        }
         placeWaitingClients();
+    }
+
+    @Override
+    public void open(Leadership finality) {
+        driver = leaders.startKernel(group, finality, loop, this, recorders.get());
+        tellOfGone();
+        started();
+        placeWaitingClients();
+    }
+
+    @Override
+    public void startOver(int neighbour) {
+        LOG.info(
+                "Starting {} again, since it has run calls that kernel {} may have lost",
+                Charter.show(group),
+                neighbour);
+        stopServing();
+        Leadership spoiled = leadership;
+        loop.execute(() -> {
+            if (spoiled != null && spoiled.equals(leadership)) {
+                replica.standAgain();
+            }
+        });
     }
 
     @Override
@@ -317,6 +348,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         }
         leadership = null;
         problem = "";
+        ahead.deposed();
         stopServing();
         placeWaitingClients();
     }
@@ -331,22 +363,27 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
 
     @Override
     public void send(Output.ForKernel packet) {
-        peers.send(group, term, capture.stamp(), packet);
+        peers.send(group, term, PeerMessage.LinkPacket.FINAL, capture.stamp(), packet);
     }
 
     @Override
     public boolean delegate(Output.ForKernel packet) {
-        return leadership != null && peers.releases().delegate(leadership, group, term, capture.stamp(), packet);
+        return ahead.sendAhead(capture.stamp(), packet);
     }
 
     @Override
     public void release(int leader, byte[] packet) {
-        peers.releases().release(leader, packet);
+        ahead.release(leader, packet);
     }
 
+    /** Waits until the kernel's inputs are final. If one turns out dead, that may have caused the error, and the term ends anyway. */
     @Override
     public void failed(Throwable cause) {
         stopServing();
+        ahead.whenCertain(() -> recoverFrom(cause));
+    }
+
+    private void recoverFrom(Throwable cause) {
         problem = String.valueOf(cause.getMessage());
         if (cause instanceof LostHistoryException && replica.status().voters().equals(List.of(self))) {
             problem = "its only replica has lost history, so its disk is old or empty (" + problem
@@ -371,10 +408,23 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet 
         });
     }
 
-    private void tellOfAbandoned() {
-        List<ClusterMap.Heir> heirs = node.map().heirs();
-        if (driver != null && !heirs.isEmpty()) {
-            driver.tell(kernel -> heirs.forEach(heir -> kernel.abandon(heir.abandoned(), heir.isRepaired())));
+    private void tellOfGone() {
+        ClusterMap map = node.map();
+        if (driver != null && map.liveKernels().size() < map.kernels().size()) {
+            driver.tell(kernel -> {
+                map.heirs().forEach(heir -> kernel.abandon(heir.abandoned(), heir.isRepaired()));
+                map.retirees().values().stream()
+                        .filter(retiree -> map.isRetired(retiree.kernel()))
+                        .forEach(retiree -> kernel.retired(retiree.kernel(), retiree.heir(), retiree.hasStranded()));
+            });
+        }
+    }
+
+    private void started() {
+        if (isServing()) {
+            LOG.info("Leading {} in term {}", Charter.show(group), term);
+            warnIfAhead();
+            leaders.started(leader());
         }
     }
 

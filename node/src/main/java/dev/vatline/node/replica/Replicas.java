@@ -121,7 +121,7 @@ public final class Replicas {
         if (!isStopping
                 && self.id() != ClusterMap.NOBODY
                 && seat != null
-                && !seat.isAbandoned()
+                && (group == Charter.KEEPERS || !self.map().isAbandoned(group))
                 && !isOurs(seat)
                 && !hosts.containsKey(group)
                 && !closing.contains(group)) {

@@ -34,7 +34,7 @@ public final class Exporter implements AutoCloseable {
     private final URI collector;
     private final @Nullable String authorization;
     private final Map<String, String> resource;
-    private final BlockingQueue<Span> queue = new LinkedBlockingQueue<>(QUEUED_SPANS);
+    private final BlockingQueue<TraceSpan> queue = new LinkedBlockingQueue<>(QUEUED_SPANS);
     private final LongAdder exported = new LongAdder();
     private final LongAdder dropped = new LongAdder();
     private final LongAdder offered = new LongAdder();
@@ -57,7 +57,7 @@ public final class Exporter implements AutoCloseable {
     }
 
     /** Never waits. Any thread may call it. */
-    public void offer(Span span) {
+    public void offer(TraceSpan span) {
         offered.increment();
         if (!queue.offer(span)) {
             dropped.increment();
@@ -85,7 +85,7 @@ public final class Exporter implements AutoCloseable {
     private void run() {
         try {
             // The HTTP client is slow to load, so it waits for the first span.
-            List<Span> batch = nextBatch();
+            List<TraceSpan> batch = nextBatch();
             try (HttpClient http =
                     HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
                 while (true) {
@@ -98,8 +98,8 @@ public final class Exporter implements AutoCloseable {
         }
     }
 
-    private List<Span> nextBatch() throws InterruptedException {
-        List<Span> batch = new ArrayList<>(List.of(queue.take()));
+    private List<TraceSpan> nextBatch() throws InterruptedException {
+        List<TraceSpan> batch = new ArrayList<>(List.of(queue.take()));
         if (queue.size() < BATCH_SPANS) {
             Thread.sleep(GATHER);
         }
@@ -107,7 +107,7 @@ public final class Exporter implements AutoCloseable {
         return batch;
     }
 
-    private boolean post(HttpClient http, List<Span> batch) throws InterruptedException {
+    private boolean post(HttpClient http, List<TraceSpan> batch) throws InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(collector)
                 .timeout(PATIENCE)
                 .header("Content-Type", "application/x-protobuf")

@@ -33,7 +33,7 @@ public final class Meters {
                 usage);
     }
 
-    void committed(Batch batch, long tookMicros) {
+    void committed(BatchCounts batch, long tookMicros) {
         turns += batch.turns;
         failedTurns += batch.failedTurns;
         requests += batch.requests;

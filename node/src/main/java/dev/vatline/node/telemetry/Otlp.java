@@ -16,7 +16,7 @@ final class Otlp {
 
     private Otlp() {}
 
-    static byte[] encode(Map<String, String> resource, List<Span> spans) {
+    static byte[] encode(Map<String, String> resource, List<TraceSpan> spans) {
         Message attributes = new Message();
         resource.forEach((key, value) -> attributes.add(1, attribute(key, value)));
         Message scopeSpans = new Message().add(1, new Message().text(1, "vatline"));
@@ -27,16 +27,19 @@ final class Otlp {
                 .toByteArray();
     }
 
-    private static Message encode(Span span) {
+    private static Message encode(TraceSpan span) {
         Message message = new Message()
                 .bytes(1, bigEndian(span.trace().high(), span.trace().low()))
                 .bytes(2, bigEndian(span.id()))
                 .bytes(4, span.parent() == 0 ? new byte[0] : bigEndian(span.parent()))
                 .text(5, span.method())
-                .number(6, span.kind() == Span.Kind.CONTINUATION ? INTERNAL : SERVER)
+                .number(6, span.kind() == TraceSpan.Kind.CONTINUATION ? INTERNAL : SERVER)
                 .fixed(7, span.startMicros() * 1_000)
                 .fixed(8, (span.startMicros() + span.committedMicros()) * 1_000)
-                .add(9, attribute(span.kind() == Span.Kind.REQUEST ? "vatline.session" : "vatline.vat", span.vat()))
+                .add(
+                        9,
+                        attribute(
+                                span.kind() == TraceSpan.Kind.REQUEST ? "vatline.session" : "vatline.vat", span.vat()))
                 .add(9, attribute("vatline.kind", span.kind().name().toLowerCase(Locale.ROOT)))
                 .add(9, attribute("vatline.kernel", span.kernel()))
                 .add(9, attribute("vatline.ran_us", span.ranMicros()));

@@ -26,8 +26,8 @@ public final class Recorder implements Observer {
     private final Meters meters;
     private final Tracer tracer;
     private final Complaints complaints;
-    private Batch batch = new Batch();
-    private Batch.@Nullable Draft running;
+    private BatchCounts batch = new BatchCounts();
+    private BatchCounts.@Nullable Draft running;
 
     public Recorder(int node, int kernel, Loop loop, Meters meters, Tracer tracer) {
         this.node = node;
@@ -44,7 +44,7 @@ public final class Recorder implements Observer {
         // W3C has a trace id of zeros ignored, and collectors refuse it.
         Trace given = offered == null || (offered.traceHigh() | offered.traceLow()) == 0 ? null : offered;
         Trace trace = given == null ? tracer.sample() : given;
-        Batch.Draft draft = trace == null ? null : open(trace);
+        BatchCounts.Draft draft = trace == null ? null : open(trace);
         if (draft == null) {
             // Nobody knows of a trace that was started here, so it can be dropped.
             return given;
@@ -76,12 +76,12 @@ public final class Recorder implements Observer {
         if (outcome instanceof Outcome.Failure) {
             batch.failedTurns++;
         }
-        Batch.Draft draft = running;
+        BatchCounts.Draft draft = running;
         if (draft != null) {
             running = null;
             draft.ranMicros = (loop.steadyNanos() - draft.startNanos) / 1_000;
-            draft.kind = delivery.isContinuation() ? Span.Kind.CONTINUATION : Span.Kind.CALL;
-            draft.vat = Names.isHost(delivery.object()) ? Span.DIRECTORY : shorten(delivery.vatName());
+            draft.kind = delivery.isContinuation() ? TraceSpan.Kind.CONTINUATION : TraceSpan.Kind.CALL;
+            draft.vat = Names.isHost(delivery.object()) ? TraceSpan.DIRECTORY : shorten(delivery.vatName());
             draft.method = shorten(Values.methodOf(delivery.message()));
             draft.failure = outcome instanceof Outcome.Failure failure ? shorten(failure.type()) : "";
         }
@@ -106,23 +106,23 @@ public final class Recorder implements Observer {
 
     /** Ends the batch, and returns what must run when it has committed. */
     public Runnable seal() {
-        Batch sealed = batch;
-        batch = new Batch();
+        BatchCounts sealed = batch;
+        batch = new BatchCounts();
         long sealedNanos = loop.steadyNanos();
         return () -> {
             long nowNanos = loop.steadyNanos();
             meters.committed(sealed, (nowNanos - sealedNanos) / 1_000);
-            for (Batch.Draft draft : sealed.drafts) {
+            for (BatchCounts.Draft draft : sealed.drafts) {
                 tracer.add(draft.end(node, kernel, nowNanos));
             }
         };
     }
 
-    private Batch.@Nullable Draft open(Trace trace) {
+    private BatchCounts.@Nullable Draft open(Trace trace) {
         if (!trace.isSampled() || !tracer.admit()) {
             return null;
         }
-        Batch.Draft draft = new Batch.Draft(trace, tracer.freshId(), loop);
+        BatchCounts.Draft draft = new BatchCounts.Draft(trace, tracer.freshId(), loop);
         batch.drafts.add(draft);
         return draft;
     }

@@ -18,8 +18,8 @@ public final class Tracer {
 
     private final Loop loop;
     private final SplittableRandom random;
-    private final Deque<Span> latest = new ArrayDeque<>();
-    private Consumer<Span> exporter = _ -> {};
+    private final Deque<TraceSpan> latest = new ArrayDeque<>();
+    private Consumer<TraceSpan> exporter = _ -> {};
     private int oneIn;
     private int wanted;
     private long wantedUntilMillis;
@@ -34,7 +34,7 @@ public final class Tracer {
     }
 
     /** Traces one in so many of the requests that come with no context, or none if that is zero. */
-    public void configure(int oneIn, Consumer<Span> exporter) {
+    public void configure(int oneIn, Consumer<TraceSpan> exporter) {
         this.oneIn = oneIn;
         this.exporter = exporter;
     }
@@ -46,22 +46,22 @@ public final class Tracer {
     }
 
     /** The first spans of a trace that are still kept. */
-    public List<Span> spansOf(TraceId trace, int limit) {
+    public List<TraceSpan> spansOf(TraceId trace, int limit) {
         return latest.stream()
                 .filter(span -> span.trace().equals(trace))
                 .limit(limit)
                 .toList();
     }
 
-    public List<Span> outlines(List<TraceId> traces) {
+    public List<TraceSpan> outlines(List<TraceId> traces) {
         Set<TraceId> wanted = new HashSet<>(traces);
-        return Span.outlines(latest.stream().filter(span -> wanted.contains(span.trace())));
+        return TraceSpan.outlines(latest.stream().filter(span -> wanted.contains(span.trace())));
     }
 
     /** Newest first. */
-    public List<Span> requests(int limit) {
+    public List<TraceSpan> requests(int limit) {
         return latest.reversed().stream()
-                .filter(span -> span.kind() == Span.Kind.REQUEST)
+                .filter(span -> span.kind() == TraceSpan.Kind.REQUEST)
                 .limit(limit)
                 .toList();
     }
@@ -97,7 +97,7 @@ public final class Tracer {
         return random.nextLong() | 1;
     }
 
-    void add(Span span) {
+    void add(TraceSpan span) {
         if (latest.size() == KEPT_SPANS) {
             latest.removeFirst();
         }

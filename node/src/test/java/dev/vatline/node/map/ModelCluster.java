@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 /** The planner, with nodes that check in every second and measure every three, and moves that take a second. */
 final class ModelCluster {
     static final int DEAD_AFTER_SECONDS = 20;
+    private static final int STEPS_PER_CORE = 50_000;
 
     /** A vat, with its work as a share of a core. */
     static final class ModelVat {
@@ -56,6 +57,9 @@ final class ModelCluster {
 
     /** Each kernel's beside that of its {@link #vats}, as a share of a core. */
     IntToDoubleFunction work = _ -> 0;
+
+    /** How many times as long each node takes over the same turns, where its probe does not show it. */
+    IntToDoubleFunction unseenFactor = _ -> 1;
 
     /** Each measurement of work is off by up to this share. */
     double noise;
@@ -162,9 +166,15 @@ final class ModelCluster {
             int leader = seat.replicas().getFirst();
             double measured = works[seat.kernel()]
                     * computeFactors.getOrDefault(leader, 1)
+                    * unseenFactor.applyAsDouble(leader)
                     * (1 + noise * random.nextDouble(-1, 1));
             led.computeIfAbsent(leader, _ -> new HashMap<>())
-                    .put(seat.kernel(), new BusyShare(Math.min(1, measured), Math.min(1, measured)));
+                    .put(
+                            seat.kernel(),
+                            new BusyShare(
+                                    Math.min(1, measured),
+                                    Math.min(1, measured),
+                                    STEPS_PER_CORE * works[seat.kernel()]));
         }
         for (Member node : charter.map().nodes()) {
             if (node.standing() != Standing.REMOVED && !down.contains(node.name())) {

@@ -31,6 +31,30 @@ class VatsByLoadTest {
         assertThat(even.vatsMoved + light.vatsMoved).isZero();
     }
 
+    @Test
+    void machinesThatDifferMoveNothingWhileAllHaveTimeToSpare() {
+        ModelCluster cluster = filled(30, 0.07);
+        cluster.noise = 0.1;
+        Random random = new Random(1);
+        for (int minute = 0; minute < 5; minute++) {
+            double[] factors = random.doubles(90, 0.7, 1.4).toArray();
+            cluster.unseenFactor = node -> factors[node];
+            cluster.run(60);
+        }
+
+        assertThat(cluster.vatsMoved).isZero();
+        assertThat(cluster.charter.version()).isOne();
+    }
+
+    @Test
+    void aSlowerMachineGivesVatsAwayWhenItIsShortOfTime() {
+        ModelCluster cluster = filled(10, 0.4);
+        cluster.unseenFactor = node -> node == 0 ? 1.5 : 1;
+        cluster.run(120);
+
+        assertThat(cluster.vats).filteredOn(vat -> vat.kernel == 0).hasSizeBetween(30, 42);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 10, 200})
     void aDoubledClusterIsEvenWithinAMinuteAndLittleMoreThanHalfOfItsVatsMove(int nodesPerRegion) throws Exception {

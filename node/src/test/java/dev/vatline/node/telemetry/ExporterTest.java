@@ -19,8 +19,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class ExporterTest {
-    private static final Span SPAN =
-            new Span(new TraceId(1, 2), 3, 0, Span.Kind.CALL, 0, 0, "bank", "open", "", List.of(), 0, 5, 6, 7);
+    private static final TraceSpan SPAN = new TraceSpan(
+            new TraceId(1, 2), 3, 0, TraceSpan.Kind.CALL, 0, 0, "bank", "open", "", List.of(), 0, 5, 6, 7);
 
     /** The status of each answer. The collector hangs until there is one. */
     private final BlockingQueue<Integer> statuses = new LinkedBlockingQueue<>();

@@ -62,6 +62,7 @@ final class Decisions {
     Ref newPromise() {
         Voice.Pair pair = voice.makePromise();
         voice.note(new Event.Created(pair.promise()));
+        voice.note(new Event.Decides(pair.resolver(), pair.promise()));
         boolean races = memory.sturdy && hand.chance(Habit.RACING_RESOLVERS, 10);
         memory.rights.add(
                 new Right(pair.resolver(), pair.promise(), races ? Right.Kind.MADE_FOR_RACING : Right.Kind.SOLE));

@@ -130,7 +130,10 @@ final class Moves {
         fuel--;
         long cents = hand.dice.nextLong(1, memory.cents + 1);
         changeBalance(-cents);
-        Ref paid = call(hand.pick(), new Letter(Purpose.PAY, hand.id("m"), cents, List.of()));
+        Ref payee = hand.pick();
+        Letter payment = new Letter(Purpose.PAY, hand.id("m"), cents, List.of());
+        Ref paid = call(payee, payment);
+        voice.note(new Event.Paid(payment.id(), cents));
         save(new Letter(Purpose.SETTLE, hand.id("w"), cents, List.of(paid)), List.of(paid), 1, NEVER);
     }
 

@@ -70,13 +70,13 @@ public record Conditions(List<Rule> rules) {
         return route(sender, receiver).delayNanos();
     }
 
-    Route route(Party sender, Party receiver) {
-        Route route = Route.CLEAR;
+    PathConditions route(Party sender, Party receiver) {
+        PathConditions route = PathConditions.CLEAR;
         for (Rule rule : rules) {
             if (rule.covers(sender, receiver)) {
                 route = route.with(rule);
             }
         }
-        return sender.equals(receiver) ? Route.CLEAR : route;
+        return sender.equals(receiver) ? PathConditions.CLEAR : route;
     }
 }

@@ -67,7 +67,7 @@ public record ConditionsFile(Map<Address, Party> nodes, Conditions conditions, b
         return new ConditionsFile(nodes, new Conditions(rules), realLoss);
     }
 
-    Route route(Party sender, Party receiver) {
+    PathConditions route(Party sender, Party receiver) {
         List<Rule> modelled = conditions.rules().stream()
                 .filter(rule -> !realLoss || !rule.isDistance())
                 .toList();

@@ -46,8 +46,8 @@ public final class InjectedLink extends ChannelDuplexHandler {
     private final ArrayDeque<ChannelPromise> heldBack = new ArrayDeque<>(1);
 
     private @Nullable ConditionsFile applied;
-    private Route out = Route.CLEAR;
-    private Route in = Route.CLEAR;
+    private PathConditions out = PathConditions.CLEAR;
+    private PathConditions in = PathConditions.CLEAR;
     private @Nullable Future<?> timer;
     private long timerNanos;
     private long connectedNanos;
@@ -85,7 +85,7 @@ public final class InjectedLink extends ChannelDuplexHandler {
         if (outputEnded || !context.channel().isOpen()) {
             bytes.release();
             promise.tryFailure(new ClosedChannelException());
-        } else if (out.equals(Route.CLEAR) && outward.isEmpty() && heldBack.isEmpty() && !inputEnded) {
+        } else if (out.equals(PathConditions.CLEAR) && outward.isEmpty() && heldBack.isEmpty() && !inputEnded) {
             context.write(bytes, promise);
         } else {
             long sentNanos = nowNanos + Math.max(0, connectedNanos - nowNanos);
@@ -121,7 +121,7 @@ public final class InjectedLink extends ChannelDuplexHandler {
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
         long nowNanos = refresh();
-        if (in.equals(Route.CLEAR) && inward.isEmpty()) {
+        if (in.equals(PathConditions.CLEAR) && inward.isEmpty()) {
             context.fireChannelRead(bytes);
             return;
         }
@@ -235,7 +235,7 @@ public final class InjectedLink extends ChannelDuplexHandler {
         }
     }
 
-    private boolean hasStalled(Wire<Cargo> wire, Route route, long nowNanos) {
+    private boolean hasStalled(Wire<Cargo> wire, PathConditions route, long nowNanos) {
         return route.cut() && !wire.isEmpty() && nowNanos - wire.nextDueNanos() > giveUpNanos;
     }
 
@@ -254,7 +254,7 @@ public final class InjectedLink extends ChannelDuplexHandler {
         timer = context.executor().schedule(() -> release(context), waitNanos - EARLY_NANOS, TimeUnit.NANOSECONDS);
     }
 
-    private static long waitNanos(Wire<Cargo> wire, Route route, long nowNanos) {
+    private static long waitNanos(Wire<Cargo> wire, PathConditions route, long nowNanos) {
         if (wire.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -268,8 +268,8 @@ public final class InjectedLink extends ChannelDuplexHandler {
         if (isNew(file)) {
             applied = file;
             Party other = file.nodes().get(remote);
-            out = other == null ? Route.CLEAR : file.route(injection.self(), other);
-            in = other == null ? Route.CLEAR : file.route(other, injection.self());
+            out = other == null ? PathConditions.CLEAR : file.route(injection.self(), other);
+            in = other == null ? PathConditions.CLEAR : file.route(other, injection.self());
         }
         return nowNanos;
     }

@@ -39,7 +39,7 @@ final class Wire<T> {
         this.random = random;
     }
 
-    void put(T content, int bytes, long sentNanos, Route route, long roundTripNanos) {
+    void put(T content, int bytes, long sentNanos, PathConditions route, long roundTripNanos) {
         long travelNanos = route.delayNanos() + (route.jitterNanos() == 0 ? 0 : random.nextLong(route.jitterNanos()));
         var piece = new Piece<>(content, bytes, sentNanos + travelNanos);
         pieces.add(piece);
@@ -99,7 +99,7 @@ final class Wire<T> {
     }
 
     /** The time lost to further copies of a segment being lost too. */
-    private long lostAgainNanos(Route route, long timeoutNanos) {
+    private long lostAgainNanos(PathConditions route, long timeoutNanos) {
         long nanos = 0;
         for (int doublings = 0; doublings < MOST_DOUBLINGS && isLost(route.lossShare()); doublings++) {
             nanos += timeoutNanos << doublings;

@@ -62,7 +62,7 @@ final class AcceptedConnection extends NettyConnection implements Accepted {
 
     @Override
     @Nullable
-    Intake intakeFor(NettyLoop owner, int packetBytes) {
+    LargePacketQueue intakeFor(NettyLoop owner, int packetBytes) {
         if (peer instanceof Peer.Node || packetBytes <= UNADMITTED_PACKET_BYTES) {
             return super.intakeFor(owner, packetBytes);
         }

@@ -49,7 +49,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
     private @Nullable Listener listener;
     private @Nullable String reason;
     private @Nullable Runnable afterWrites;
-    private @Nullable Intake intake;
+    private @Nullable LargePacketQueue intake;
     private boolean waitsForIntake;
     private boolean secured;
     private boolean untrusted;
@@ -233,7 +233,7 @@ sealed class NettyConnection implements Connection permits AcceptedConnection {
 
     /** Where a packet of this size waits for memory, or null if it need not. */
     @Nullable
-    Intake intakeFor(NettyLoop owner, int packetBytes) {
+    LargePacketQueue intakeFor(NettyLoop owner, int packetBytes) {
         return packetBytes > HUGE_PACKET_BYTES ? owner.nodeIntake : null;
     }
 

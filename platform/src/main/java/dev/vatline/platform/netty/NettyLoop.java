@@ -28,12 +28,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
             Executors.newCachedThreadPool(new DefaultThreadFactory("vatline-blocking", true));
 
     /** For large packets from clients, for very large ones from clients, and for very large ones from nodes. */
-    final Intake largeIntake = new Intake(this);
+    final LargePacketQueue largeIntake = new LargePacketQueue(this);
 
-    final Intake hugeIntake = new Intake(this);
-    final Intake nodeIntake = new Intake(this);
+    final LargePacketQueue hugeIntake = new LargePacketQueue(this);
+    final LargePacketQueue nodeIntake = new LargePacketQueue(this);
 
-    private final Brevity brevity = new Brevity(System::nanoTime);
+    private final SyncTimeEstimate brevity = new SyncTimeEstimate(System::nanoTime);
     private final Rounds rounds;
 
     private NettyLoop(Rounds rounds) {

@@ -5,9 +5,13 @@ import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import dev.vatline.platform.Address;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +25,16 @@ import org.jspecify.annotations.Nullable;
  * @param nodes by number. A node that has left keeps its entry, and no number is used twice.
  * @param kernels by number. A kernel keeps its entry, and never changes its region.
  * @param heirs one for each abandoned kernel, in their order
+ * @param retirees by kernel
  */
 public record ClusterMap(
-        String cluster, long version, int directoryKernels, List<Member> nodes, List<Seat> kernels, List<Heir> heirs) {
+        String cluster,
+        long version,
+        int directoryKernels,
+        List<Member> nodes,
+        List<Seat> kernels,
+        List<Heir> heirs,
+        SortedMap<Integer, Retiree> retirees) {
     /** In place of a node's number. */
     public static final int NOBODY = -1;
 
@@ -59,7 +70,7 @@ public record ClusterMap(
     /**
      * Where one kernel lives.
      *
-     * @param replicas the nodes that should hold it. The first leads whenever it can. An abandoned kernel has none.
+     * @param replicas the nodes that should hold it. The first leads whenever it can. An abandoned or retired kernel has none.
      * @param leaving nodes that hold it until the replicas that replace them have caught up
      */
     public record Seat(int kernel, String region, List<Integer> replicas, List<Integer> leaving) {
@@ -68,7 +79,7 @@ public record ClusterMap(
             leaving = List.copyOf(leaving);
         }
 
-        public boolean isAbandoned() {
+        public boolean isGone() {
             return replicas.isEmpty();
         }
 
@@ -100,18 +111,45 @@ public record ClusterMap(
         nodes = List.copyOf(nodes);
         kernels = List.copyOf(kernels);
         heirs = List.copyOf(heirs);
+        retirees = Collections.unmodifiableSortedMap(new TreeMap<>(retirees));
     }
 
-    /** With no abandoned kernel. */
+    /** With no abandoned or retiring kernel. */
     public ClusterMap(String cluster, long version, int directoryKernels, List<Member> nodes, List<Seat> kernels) {
-        this(cluster, version, directoryKernels, nodes, kernels, List.of());
+        this(cluster, version, directoryKernels, nodes, kernels, List.of(), new TreeMap<>());
     }
 
-    /** The kernels that have not been abandoned. */
+    /** The kernels that have not been abandoned or retired. */
     public List<Seat> liveKernels() {
-        return heirs.isEmpty()
+        return heirs.isEmpty() && retirees.isEmpty()
                 ? kernels
-                : kernels.stream().filter(seat -> !seat.isAbandoned()).toList();
+                : kernels.stream().filter(seat -> !seat.isGone()).toList();
+    }
+
+    public boolean isAbandoned(int kernel) {
+        return kernel(kernel).isGone() && !retirees.containsKey(kernel);
+    }
+
+    public boolean isRetired(int kernel) {
+        return kernel(kernel).isGone() && retirees.containsKey(kernel);
+    }
+
+    public boolean isAnyMerging() {
+        return retirees.values().stream().anyMatch(Retiree::isMerging);
+    }
+
+    /** The kernel that has a kernel's sessions and promises: itself, or its last heir. */
+    public int successorOf(int kernel) {
+        Retiree retiree = retirees.get(kernel);
+        return retiree == null || retiree.stage().compareTo(Retiree.Stage.MERGED) < 0
+                ? kernel
+                : successorOf(retiree.heir());
+    }
+
+    /** As {@link #successorOf}, once every retirement that is under way has ended. */
+    public int destinationOf(int kernel) {
+        Retiree retiree = retirees.get(kernel);
+        return retiree == null ? kernel : destinationOf(retiree.heir());
     }
 
     /** The kernels that cannot go on without a region, since it has most of their replicas. */
@@ -175,22 +213,34 @@ public record ClusterMap(
     }
 
     public void write(Encoder out) {
-        out.text(cluster).number(version).number(directoryKernels);
+        out.text(cluster).number(version);
+        if (!retirees.isEmpty()) {
+            // No directory has zero kernels, so this says that retirees come first.
+            out.number(0).list(List.copyOf(retirees.values()), Retiree::write);
+        }
+        out.number(directoryKernels);
         out.list(nodes, Member::write).list(kernels, Seat::write);
         heirs.forEach(heir -> out.number(heir.kernel).flag(heir.isRepaired));
     }
 
     public static ClusterMap read(Decoder in) {
-        ClusterMap seats =
-                new ClusterMap(in.text(), in.number(), in.count(), in.list(Member::read), in.list(Seat::read));
+        String cluster = in.text();
+        long version = in.number();
+        int first = in.count();
+        SortedMap<Integer, Retiree> retirees = new TreeMap<>();
+        if (first == 0) {
+            in.list(Retiree::read).forEach(retiree -> retirees.put(retiree.kernel(), retiree));
+        }
+        ClusterMap seats = new ClusterMap(
+                cluster, version, first == 0 ? in.count() : first, in.list(Member::read), in.list(Seat::read));
         List<Heir> heirs = new ArrayList<>();
         for (Seat seat : seats.kernels) {
-            if (seat.isAbandoned()) {
+            if (seat.isGone() && !retirees.containsKey(seat.kernel)) {
                 heirs.add(new Heir(seat.kernel, in.below(seats.kernels.size()), in.flag()));
             }
         }
-        ClusterMap map =
-                new ClusterMap(seats.cluster, seats.version, seats.directoryKernels, seats.nodes, seats.kernels, heirs);
+        ClusterMap map = new ClusterMap(
+                seats.cluster, seats.version, seats.directoryKernels, seats.nodes, seats.kernels, heirs, retirees);
         for (int id = 0; id < map.nodes.size(); id++) {
             if (map.node(id).id != id) {
                 throw new MalformedException("the map's nodes are out of order");
@@ -203,7 +253,24 @@ public record ClusterMap(
                 throw new MalformedException("the map's entry for kernel " + id + " is not valid");
             }
         }
+        if (!map.hasValidRetirees()) {
+            throw new MalformedException("the map's retired kernels do not lead to others");
+        }
         return map;
+    }
+
+    /** Whether the heirs of each retiring kernel end at one that stays. */
+    private boolean hasValidRetirees() {
+        for (int kernel : retirees.keySet()) {
+            int next = kernel;
+            for (int steps = 0; steps < retirees.size() && retirees.containsKey(next); steps++) {
+                next = Objects.requireNonNull(retirees.get(next)).heir();
+            }
+            if (Math.max(kernel, next) >= kernels.size() || retirees.containsKey(next)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Reads a constant that was written as its name. */

@@ -9,7 +9,7 @@ import dev.vatline.base.Encoder;
  */
 public sealed interface ToNode {
     /** The version of this protocol, and of the session protocol inside it. */
-    int VERSION = 1;
+    int VERSION = 2;
 
     /**
      * Its tag and its first field keep their form in every version.

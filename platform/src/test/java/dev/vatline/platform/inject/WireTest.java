@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class WireTest {
     private static final long MILLI = 1_000_000;
-    private static final Route FAR = new Route(40 * MILLI, 0, 0.01, false);
+    private static final PathConditions FAR = new PathConditions(40 * MILLI, 0, 0.01, false);
 
     @Test
     void aPieceComesOutAfterExactlyItsDelay() {

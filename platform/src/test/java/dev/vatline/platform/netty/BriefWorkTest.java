@@ -31,7 +31,7 @@ class BriefWorkTest {
     @Test
     void slowWorkIsNotTakenForBriefUntilBriefWorkHasMadeUpForIt() {
         AtomicLong nanos = new AtomicLong();
-        Brevity brevity = new Brevity(nanos::get);
+        SyncTimeEstimate brevity = new SyncTimeEstimate(nanos::get);
         brevity.time(() -> nanos.addAndGet(900_000));
         assertThat(brevity.isLikely()).isTrue();
 

@@ -7,7 +7,7 @@ import dev.vatline.base.Names;
 import dev.vatline.runtime.program.Jar;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.runtime.vat.TurnScope;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.directory.Order;
@@ -48,7 +48,11 @@ record Builder(
             return waits.after(fetch).fetched(order, fetch);
         }
         TurnScope scope = hosts.scope();
-        Handle root = scope.handle(scope.delivery().fresh(Names.Kind.OBJECT));
+        NameHandle root = scope.handle(scope.delivery().fresh(Names.Kind.OBJECT));
+        if (Names.maker(root.name()) != hosts.ownKernel()) {
+            // This host's kernel has been merged into another, whose own host keeps the programs that run there.
+            return hosts.at(Names.maker(root.name())).build(order);
+        }
         Value state = SavedState.unborn(order.className(), order.interfaceName().orElse(null), scope);
         scope.add(new Act.MakeVat(root.name(), order.name(), program, state.bytes()), state.sizeBytes());
         Promise<Remote> construction =

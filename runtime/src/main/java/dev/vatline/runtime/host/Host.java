@@ -36,6 +36,9 @@ public interface Host extends FrontDesk {
     /** From its own kernel, which wants no answer and no record of a refusal. */
     void rebalance(String name, int kernel);
 
+    /** From its own kernel, which has just made a change for an operator. */
+    void audit(String who, String action, String subject, String detail);
+
     /** At the kernel that a vat is about to move to. */
     Promise<Void> prepareFor(String program);
 
@@ -50,6 +53,9 @@ public interface Host extends FrontDesk {
 
     /** At the key's shard. */
     Promise<Keyed> callUnlessKnown(KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages);
+
+    /** At every shard. */
+    Promise<Void> forgetLostKeysOfShard();
 
     /** At the shard of the references' names. */
     Promise<Void> keepShownOfShard(String holder, Map<String, Remote> references);

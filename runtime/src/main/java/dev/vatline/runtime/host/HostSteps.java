@@ -16,6 +16,12 @@ interface HostSteps {
 
     Promise<List<ProgramInfo>> mergePrograms(List<Promise<List<ProgramInfo>>> parts);
 
+    Promise<ProgramInfo> auditProgram(HostAuditLog.Key entry, Promise<ProgramInfo> result);
+
+    Promise<Void> auditEnd(HostAuditLog.Key entry, Promise<Void> result);
+
+    Promise<Directory.Entry> auditMove(HostAuditLog.Key entry, Promise<Directory.Entry> result);
+
     void forgetKey(KeyedCalls.Key key);
 
     void forgetTicket(long number);

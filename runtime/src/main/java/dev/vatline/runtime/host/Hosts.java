@@ -44,6 +44,13 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
                 .toList();
     }
 
+    /** Of all names, the most that one host has. An heir has several shards. */
+    double largestShareOfNames() {
+        int[] shards = new int[topology.regions().size()];
+        IntStream.range(0, topology.shards()).forEach(shard -> shards[topology.kernelOfShard(shard)]++);
+        return (double) IntStream.of(shards).max().orElseThrow() / topology.shards();
+    }
+
     /** The host of the kernel that gets a vat which is not placed beside another. */
     Host chosenFor(Order order) {
         return at(chooseKernel(order.name(), order.kernel(), order.region()));
@@ -59,22 +66,31 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
             if (topology.isAbandoned(kernel)) {
                 throw new Refusals.NoSuchPlace("kernel " + kernel + " has been abandoned");
             }
-            return kernel;
+            return topology.destinationOf(kernel);
         }
-        int[] candidates = liveKernels()
+        int[] candidates = stayingKernels()
                 .filter(kernel -> region.map(regions.get(kernel)::equals).orElse(true))
                 .toArray();
         if (candidates.length == 0) {
             throw new Refusals.NoSuchPlace("there is no region "
                     + Values.quote(region.orElse("")) + ": there are "
-                    + new TreeSet<>(liveKernels().mapToObj(this::regionOf).toList()));
+                    + new TreeSet<>(stayingKernels().mapToObj(this::regionOf).toList()));
         }
         // With no region and no growth this is the name's shard, so a lookup adds no hop.
         return candidates[Math.floorMod(hash(name), candidates.length)];
     }
 
+    /** The host of a retired kernel lives on, in its heir. */
     IntStream liveKernels() {
         return IntStream.range(0, topology.regions().size()).filter(kernel -> !topology.isAbandoned(kernel));
+    }
+
+    boolean isRetiring(int kernel) {
+        return topology.destinationOf(kernel) != kernel;
+    }
+
+    private IntStream stayingKernels() {
+        return liveKernels().filter(kernel -> !isRetiring(kernel));
     }
 
     /** Empty for a kernel that is too new for this node's map. */
@@ -92,7 +108,7 @@ public record Hosts(TurnScope scope, Topology topology, Duration keyLifetime) {
 
     /** The vat must have been built. */
     int kernelOf(Shard.Listing vat) {
-        return vat.kernel().orElseGet(() -> Names.maker(nameOf(vat.root())));
+        return topology.successorOf(vat.kernel().orElseGet(() -> Names.maker(nameOf(vat.root()))));
     }
 
     long nameOf(Remote reference) {

@@ -86,6 +86,11 @@ public final class KernelPrograms implements Programs {
         return Values.message("rebalance", List.of(vat.vatName(), kernel), new TurnScope(vat));
     }
 
+    @Override
+    public Value requestToAudit(Delivery host, List<String> entry) {
+        return Values.message("audit", entry, new TurnScope(host));
+    }
+
     ProgramCache cache() {
         return cache;
     }

@@ -3,7 +3,7 @@ package dev.vatline.runtime.host;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
 import dev.vatline.api.Table;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Packed;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
@@ -38,9 +38,9 @@ public record KeyedCalls(Table<Key, First> firsts, Scope scope) {
     FrontDesk.Keyed call(Key key, String fingerprint, Remote target, List<Packed> messages) {
         First first = firsts.get(key);
         if (first == null) {
-            Handle start = scope.call(
+            NameHandle start = scope.call(
                     References.exported(target, scope), messages.getFirst().unpack(scope));
-            Handle last = start;
+            NameHandle last = start;
             for (Packed message : messages.subList(1, messages.size())) {
                 last = scope.call(last, message.unpack(scope));
             }

@@ -12,25 +12,24 @@ import org.jspecify.annotations.Nullable;
  * share. If each gave a whole page, listing a cluster would read every name once for each shard.
  *
  * @param share how many names to ask of each shard
+ * @param changesSent how many creations and endings the caller's host had passed on at the start. A second round fails if that has grown.
  */
-record PageOfNames(String prefix, String after, int limit, Reach reach, int share) {
+record PageOfNames(String prefix, String after, int limit, Reach reach, int share, long changesSent) {
     /** The order of the shards' keys, which differs from String's for characters past U+FFFF. */
     static final Comparator<String> NAME_ORDER =
             Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
 
     private static final Comparator<Directory.Entry> BY_NAME = Comparator.comparing(Directory.Entry::name, NAME_ORDER);
 
-    /**
-     * A second round would see directory calls that were sent after the list. With this share, the chance that a shard has
-     * more names on the page is below 10^-15.
-     */
-    static PageOfNames of(String prefix, String after, int limit, Reach reach, int shards) {
-        double mean = (double) limit / shards;
-        return new PageOfNames(prefix, after, limit, reach, Math.min(limit, (int) (mean + 8 * Math.sqrt(mean)) + 14));
+    /** With this share, the chance that a shard has more names on the page is below 10^-15, unless they collide. */
+    static PageOfNames of(String prefix, String after, int limit, Reach reach, double fraction, long changesSent) {
+        double mean = limit * fraction;
+        return new PageOfNames(
+                prefix, after, limit, reach, Math.min(limit, (int) (mean + 8 * Math.sqrt(mean)) + 14), changesSent);
     }
 
     PageOfNames wider() {
-        return new PageOfNames(prefix, after, limit, reach, Math.min(limit, 4 * share));
+        return new PageOfNames(prefix, after, limit, reach, Math.min(limit, 4 * share), changesSent);
     }
 
     /** The page, or null if a shard may have more names that belong on it. */

@@ -5,8 +5,12 @@ import dev.vatline.api.Durable;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
 import dev.vatline.runtime.Grant;
+import dev.vatline.runtime.program.Jar;
 import dev.vatline.values.Packed;
+import dev.vatline.values.Values;
+import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
@@ -22,9 +26,18 @@ import java.util.Optional;
 abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     private static final int MOST_VATS_LISTED = 1000;
 
+    private interface AuditStep<T> {
+        Promise<T> save(HostSteps steps, HostAuditLog.Key entry, Promise<T> result);
+    }
+
     abstract Hosts hosts();
 
     abstract Relisting relisting();
+
+    abstract HostAuditLog auditLog();
+
+    /** Has one row: how many requests to create or end a vat this host has passed on. */
+    abstract Table<String, Long> changesSent();
 
     abstract Reach reachOf(String caller);
 
@@ -50,6 +63,7 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         if (grant != null && !grant.mayLookUp(order.name())) {
             throw new Refusals.NotAllowed("this token may not look up " + order.name() + ", so it may not create it");
         }
+        countChange();
         // Asked from here, it keeps its place among this caller's other requests about the neighbour.
         Optional<Promise<Integer>> beside =
                 order.beside().map(neighbour -> hosts().shardOf(neighbour).locate(neighbour));
@@ -62,22 +76,27 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
         if (limit < 1 || limit > MOST_VATS_LISTED) {
             throw new Refusal("a list has from 1 to " + MOST_VATS_LISTED + " vats, not " + limit);
         }
-        return askShards(PageOfNames.of(
-                prefix, after, limit, reachOf(caller), hosts().topology().shards()));
+        return askShards(
+                PageOfNames.of(prefix, after, limit, reachOf(caller), hosts().largestShareOfNames(), changeCount()));
     }
 
     @Override
     public Promise<Void> end(String name, String caller) {
         requireAdministrator("end vats");
         Refusals.checkName("vat", name);
-        return hosts().shardOf(name).unregister(name, reachOf(caller));
+        countChange();
+        return audited("end", name, "", hosts().shardOf(name).unregister(name, reachOf(caller)), HostSteps::auditEnd);
     }
 
     @Override
     public Promise<Directory.Entry> move(Move move) {
         requireAdministrator("move vats");
         Refusals.checkName("vat", move.name());
-        return hosts().shardOf(move.name()).relocate(move, Reach.UNLIMITED);
+        String detail = move.kernel().map(kernel -> "to kernel " + kernel).orElse("")
+                + move.region().map(region -> "to " + Values.quote(region)).orElse("")
+                + (move.authority() == Move.Authority.FORCED ? ", forced" : "");
+        var moved = hosts().shardOf(move.name()).relocate(move, Reach.UNLIMITED);
+        return audited("move", move.name(), detail, moved, HostSteps::auditMove);
     }
 
     @Override
@@ -132,7 +151,12 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     public Promise<ProgramInfo> deploy(String program, byte[] jar, Intent intent, Optional<List<String>> reach) {
         requireAdministrator("deploy programs");
         Refusals.checkName("program", program);
-        return hosts().shardOf(program).release(program, jar, intent, reach);
+        String detail = "sha256 " + Jar.digest(jar)
+                + (intent == Intent.UPGRADE_WITH_REMOVALS ? ", with removals" : "")
+                + reach.map(names -> ", reaching " + names).orElse("");
+        var released = hosts().shardOf(program).release(program, jar, intent, reach);
+        return audited(
+                intent == Intent.DEPLOY ? "deploy" : "upgrade", program, detail, released, HostSteps::auditProgram);
     }
 
     @Override
@@ -146,7 +170,24 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     public Promise<ProgramInfo> rollBack(String program, Optional<Integer> version) {
         requireAdministrator("roll programs back");
         Refusals.checkName("program", program);
-        return hosts().shardOf(program).revert(program, version);
+        String detail = version.map(number -> "to version " + number).orElse("");
+        var reverted = hosts().shardOf(program).revert(program, version);
+        return audited("rollback", program, detail, reverted, HostSteps::auditProgram);
+    }
+
+    @Override
+    public Promise<ProgramInfo> auditProgram(HostAuditLog.Key entry, Promise<ProgramInfo> result) {
+        return auditLog().finish(entry, result);
+    }
+
+    @Override
+    public Promise<Void> auditEnd(HostAuditLog.Key entry, Promise<Void> result) {
+        return auditLog().finish(entry, result);
+    }
+
+    @Override
+    public Promise<Directory.Entry> auditMove(HostAuditLog.Key entry, Promise<Directory.Entry> result) {
+        return auditLog().finish(entry, result);
     }
 
     @Override
@@ -166,6 +207,13 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     }
 
     @Override
+    public Promise<Void> forgetLostKeys() {
+        requireAdministrator("abandon kernels");
+        var parts = hosts().askEveryShard(Host::forgetLostKeysOfShard);
+        return after(parts).allKept(parts);
+    }
+
+    @Override
     public Promise<List<String>> unlistEverywhere(Promise<List<String>> relisted) {
         return relisting().unlistEverywhere(relisted);
     }
@@ -179,6 +227,9 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
     public Promise<List<Directory.Entry>> mergeEntries(List<Promise<List<Directory.Entry>>> parts, PageOfNames page) {
         List<Directory.Entry> entries =
                 page.merge(parts.stream().map(Promise::get).toList());
+        if (entries == null && changeCount() != page.changesSent()) {
+            throw new Refusals.ListOvertaken();
+        }
         return entries == null ? askShards(page.wider()) : Promise.of(entries);
     }
 
@@ -190,10 +241,27 @@ abstract class Reception extends Durable<HostSteps> implements Host, HostSteps {
                 .toList());
     }
 
+    /** What vats and the balancer ask for is not an operator's doing, and is left out. */
+    private <T> Promise<T> audited(String action, String subject, String detail, Promise<T> result, AuditStep<T> step) {
+        if (hosts().grant() == null) {
+            return result;
+        }
+        var entry = new AuditEntry(now().toEpochMilli(), holder(), action, subject, detail, AuditEntry.STARTED);
+        return step.save(after(result), auditLog().add(entry, uniqueId()), result);
+    }
+
     private Promise<List<Directory.Entry>> askShards(PageOfNames page) {
         var parts = hosts().askEveryShard(
                         shard -> shard.listShard(page.prefix(), page.after(), page.share(), page.reach()));
         return after(parts).mergeEntries(parts, page);
+    }
+
+    private void countChange() {
+        changesSent().put("", changeCount() + 1);
+    }
+
+    private long changeCount() {
+        return changesSent().getOrDefault("", 0L);
     }
 
     final String holder() {

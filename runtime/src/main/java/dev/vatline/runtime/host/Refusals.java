@@ -48,6 +48,18 @@ final class Refusals {
         }
     }
 
+    static final class KeyLost extends Refusal {
+        KeyLost(String message) {
+            super(message);
+        }
+    }
+
+    static final class ListOvertaken extends Refusal {
+        ListOvertaken() {
+            super("the list needed a second reading, which could show later changes: ask again");
+        }
+    }
+
     static final class NoSuchPlace extends Refusal {
         NoSuchPlace(String message) {
             super(message);

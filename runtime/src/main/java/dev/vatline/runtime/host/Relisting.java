@@ -7,6 +7,7 @@ import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery.Resident;
 import dev.vatline.runtime.vat.SavedState;
 import dev.vatline.values.References;
+import dev.vatline.wire.Act;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +63,8 @@ record Relisting(
         List<Promise<List<String>>> parts = new ArrayList<>();
         for (Resident resident : page) {
             if (resident instanceof Resident.Named vat && mayBeUnlisted(vat, heirs)) {
+                // If this host's reference were stranded, the heir would list a broken promise.
+                hosts.scope().add(new Act.Renew(vat.root()), 0);
                 Remote root = References.proxy(hosts.scope().handle(vat.root()), Remote.class);
                 parts.add(heirOf(vat.name(), heirs)
                         .inheritVat(

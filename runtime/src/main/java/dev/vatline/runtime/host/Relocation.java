@@ -43,11 +43,17 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
         }
         int source = hosts.kernelOf(vat);
         boolean isInRegion = move.region().equals(Optional.of(hosts.regionOf(source)));
-        int target = isInRegion ? source : hosts.chooseKernel(move.name(), move.kernel(), move.region());
+        boolean isEvicted = move.authority() == Move.Authority.BALANCING && hosts.isRetiring(source);
+        // Tied vats stay together: asking for their own retiring kernel sends them all to its heir.
+        Optional<Integer> wanted =
+                isEvicted && !vat.tie().equals(Optional.of(Tie.NONE)) ? Optional.of(source) : move.kernel();
+        int target = isInRegion ? source : hosts.chooseKernel(move.name(), wanted, move.region());
         if (target == source) {
             return Promise.of(shard.entry(move.name(), vat));
         }
-        check(move, vat, source, target);
+        if (!isEvicted) {
+            check(move, vat, source, target);
+        }
         Promise<Void> prepared = hosts.at(target).prepareFor(vat.program());
         Promise<Directory.Entry> result = waits.after(prepared).sendVat(move.name(), target, prepared);
         shard.moves().put(move.name(), result);

@@ -39,6 +39,9 @@ record ShardListing(
             return shard.waits().after(awaited, null).goOnListing(this);
         }
         var listing = new ShardListing(prefix, after, limit, reach, entries(), List.of());
+        if (!awaited.isEmpty() && listing.lacksNames()) {
+            throw new Refusals.ListOvertaken();
+        }
         // A later turn would see later requests, so this one reads on as if all the names that must wait were gone.
         for (int rows = limit;
                 listing.lacksNames() && listing.awaited.size() < MOST_AWAITED;

@@ -7,10 +7,12 @@ import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import dev.vatline.runtime.program.Schema;
 import dev.vatline.values.Packed;
+import dev.vatline.values.directory.AuditEntry;
 import dev.vatline.values.directory.Move;
 import dev.vatline.values.directory.Order;
 import dev.vatline.values.directory.ProgramInfo;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,9 @@ public final class SystemObject extends Reception {
     private final Table<ShownReferences.Key, ShownReferences.Kept> shown = table();
 
     private final Table<String, Set<String>> inheritedDoubts = table();
+    private final Table<HostAuditLog.Key, AuditEntry> auditLog = table();
+    private final Table<Integer, Instant> lostKeys = table();
+    private final Table<String, Long> changesSent = table();
     private transient Hosts hosts;
     private transient KernelPrograms kernelPrograms;
 
@@ -64,6 +69,14 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<Integer> holdSession(String holder, String name, int kernel) {
         requireHost();
+        int earlier = sessions.getOrDefault(new SessionName(holder, name), -1);
+        if (earlier < 0 || hosts.topology().isAbandoned(earlier)) {
+            lostKeys().requireNewSession(name, earlier);
+        }
+        return listSession(holder, name, kernel);
+    }
+
+    private Promise<Integer> listSession(String holder, String name, int kernel) {
         SessionName session = new SessionName(holder, name);
         if (!sessions.containsKey(session)) {
             int held = sessionsByHolder.getOrDefault(holder, 0);
@@ -83,9 +96,17 @@ public final class SystemObject extends Reception {
             KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages) {
         requireHost();
         if (!keyedCalls.containsKey(key)) {
+            lostKeys().requireNewKey(key.key());
             after(hosts.keyLifetime()).forgetKey(key);
         }
         return Promise.of(new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages));
+    }
+
+    @Override
+    public Promise<Void> forgetLostKeysOfShard() {
+        requireHost();
+        lostKeys().forget();
+        return Promise.done();
     }
 
     @Override
@@ -233,6 +254,13 @@ public final class SystemObject extends Reception {
     public void rebalanced() {}
 
     @Override
+    public void audit(String who, String action, String subject, String detail) {
+        requireHost();
+        var entry = new AuditEntry(now().toEpochMilli(), who, action, subject, detail, AuditEntry.DONE);
+        var _ = auditLog().add(entry, uniqueId());
+    }
+
+    @Override
     public Promise<Directory.Entry> startMove(Move move, Promise<Remote> root) {
         return relocation().start(move, root);
     }
@@ -373,6 +401,7 @@ public final class SystemObject extends Reception {
     @Override
     public Promise<List<String>> relistOwn(List<Integer> heirs) {
         requireHost();
+        lostKeys().start();
         return relisting().own(heirs);
     }
 
@@ -403,7 +432,8 @@ public final class SystemObject extends Reception {
 
     @Override
     public Promise<List<String>> inheritSession(String holder, String name, int kernel) {
-        var _ = holdSession(holder, name, kernel);
+        requireHost();
+        var _ = listSession(holder, name, kernel);
         return Promise.of(List.of());
     }
 
@@ -418,6 +448,11 @@ public final class SystemObject extends Reception {
     }
 
     @Override
+    HostAuditLog auditLog() {
+        return new HostAuditLog(auditLog);
+    }
+
+    @Override
     Hosts hosts() {
         return hosts;
     }
@@ -426,6 +461,15 @@ public final class SystemObject extends Reception {
     Reach reachOf(String caller) {
         Installation installation = caller.isEmpty() ? null : installed.get(caller);
         return new Reach(caller, installation == null ? List.of() : installation.reach());
+    }
+
+    @Override
+    Table<String, Long> changesSent() {
+        return changesSent;
+    }
+
+    private LostKeys lostKeys() {
+        return new LostKeys(lostKeys, hosts, now());
     }
 
     private Shard shard() {

@@ -6,14 +6,20 @@ import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /** Prints an exception and its causes, without the frames of the kernel that ran the turn. */
-final class Stacks {
+public final class Stacks {
     private static final int MAX_CAUSES = 6;
     private static final int MAX_FRAMES = 30;
+    private static final int SAVED_CHARS = 8000;
     private static final int HEADING_CHARS = 500;
     private static final List<String> TURN_STARTERS =
             List.of("dev.vatline.values.Invokers", "dev.vatline.runtime.vat.TurnRunner");
 
     private Stacks() {}
+
+    /** For a parked turn's row. It runs the exception's own methods. */
+    public static String toSave(Throwable error) {
+        return Outcomes.shorten(show(error), SAVED_CHARS);
+    }
 
     static String show(Throwable error) {
         StringJoiner text = new StringJoiner("\n");
@@ -22,6 +28,7 @@ final class Stacks {
             text.add((level == 0 ? "" : "Caused by: ") + Outcomes.shorten(cause.toString(), HEADING_CHARS));
             List<StackTraceElement> frames = Stream.of(cause.getStackTrace())
                     .takeWhile(frame -> !TURN_STARTERS.contains(frame.getClassName()))
+                    .filter(frame -> !frame.getClassName().contains(".$Proxy"))
                     .toList();
             // The outermost frames are the program's own, so a long stack loses its middle.
             int omitted = frames.size() - MAX_FRAMES;

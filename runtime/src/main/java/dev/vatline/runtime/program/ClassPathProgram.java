@@ -17,7 +17,7 @@ public final class ClassPathProgram extends MeteredCode {
     private volatile Classes classes;
 
     public ClassPathProgram(ClassLoader classPath) {
-        super(Budget.CLASS_PATH);
+        super(TurnBudget.CLASS_PATH);
         classes = new Classes(new ClassPathLoader(classPath));
     }
 

@@ -1,6 +1,7 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.logging.Loggers;
+import dev.vatline.values.RoundTrip;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.security.Key;
@@ -47,6 +48,8 @@ final class Constancy {
             ArrayList Arrays$ArrayList EnumMap HashMap HashSet LinkedHashMap LinkedHashSet LinkedList TreeMap TreeSet
             """);
 
+    private static final List<String> EMPTYING_METHODS = List.of("clear", "invalidateAll", "reset");
+
     /** Names something that could change however it is used. */
     static final class Changeable extends Exception {
         Changeable(String what) {
@@ -60,18 +63,13 @@ final class Constancy {
 
     private final ProgramLoader loader;
     private final Origins origins;
-    private final boolean canReadsReorder;
     private final Consumer<Object> ownObjects;
     private final IdentityHashMap<Object, Integer> known = new IdentityHashMap<>();
 
-    /**
-     * @param canReadsReorder whether the program can make a map that is kept in the order of access
-     * @param ownObjects is given each object of the program's own classes that is met, to judge
-     */
-    Constancy(ProgramLoader loader, Origins origins, boolean canReadsReorder, Consumer<Object> ownObjects) {
+    /** @param ownObjects is given each object of the program's own classes that is met, to judge */
+    Constancy(ProgramLoader loader, Origins origins, Consumer<Object> ownObjects) {
         this.loader = loader;
         this.origins = origins;
-        this.canReadsReorder = canReadsReorder;
         this.ownObjects = ownObjects;
     }
 
@@ -108,7 +106,7 @@ final class Constancy {
             ownObjects.accept(value);
             return 0;
         } else if (!value.getClass().isArray() && loader.isOfLibrary(value.getClass())) {
-            if (canBeCleared(value)) {
+            if (EMPTYING_METHODS.stream().anyMatch(method -> canCall(value, method))) {
                 throw new Changeable(value);
             }
             return 0;
@@ -169,13 +167,13 @@ final class Constancy {
     }
 
     /**
-     * A library's object cannot be judged by its fields, which hold caches. But a container that can change has a method
+     * A library's object cannot be judged by its fields, which hold caches. But a container or a counter has a method
      * that empties it, and trying that does no harm to a program that is then refused.
      */
-    private static boolean canBeCleared(Object value) {
-        Meter.current().start(Budget.DEPLOYED);
+    private static boolean canCall(Object value, String method) {
+        Meter.current().start(TurnBudget.DEPLOYED);
         try {
-            Method clear = value.getClass().getMethod("clear");
+            Method clear = value.getClass().getMethod(method);
             clear.setAccessible(clear.getDeclaringClass().getClassLoader() != null);
             clear.invoke(value);
             return true;
@@ -186,11 +184,11 @@ final class Constancy {
         }
     }
 
-    private boolean isOpen(Object value) {
+    private static boolean isOpen(Object value) {
         return value.getClass().isArray()
                 || value instanceof EnumSet
                 || (OPEN_CONTAINERS.contains(value.getClass().getName())
-                        && !(canReadsReorder && value instanceof LinkedHashMap));
+                        && !(value instanceof LinkedHashMap<?, ?> map && RoundTrip.isInAccessOrder(map)));
     }
 
     private static boolean isFixed(Object value) {

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Where in a jar's source the parts of its {@link Schema} are. A part inside a member is given that member's line. */
 public final class Declarations {
-    private final Places places;
+    private final SourceLines places;
     private final Schema schema;
     private final Map<String, Supplier<String>> byPath = new HashMap<>();
 
     /** Reads the jar again, so it is for a refusal only. */
     public Declarations(byte[] jar, Collection<ObjectType> types) {
-        places = new Places(new Jar(jar).programClasses());
+        places = new SourceLines(new Jar(jar).programClasses());
         schema = Schema.of(types);
         types.forEach(this::addClass);
     }
@@ -39,7 +39,7 @@ public final class Declarations {
 
     private void addClass(ObjectType type) {
         String name = type.savedName();
-        String owner = Places.nameOf(type.type());
+        String owner = SourceLines.nameOf(type.type());
         byPath.put(name, () -> places.ofClass(owner));
         type.slots()
                 .forEach((field, slot) -> add(

@@ -77,7 +77,7 @@ public final class Guards {
             String name = member instanceof Constructor ? "<init>" : member.getName();
             // The JDK's modules keep their own private members closed.
             if (!Modifier.isPublic(member.getModifiers()) && !owner.getModule().isNamed()) {
-                refuse(LibraryRules.refusal(Places.nameOf(owner), name, null));
+                refuse(LibraryRules.refusal(SourceLines.nameOf(owner), name, null));
             }
             find(
                     owner,
@@ -100,8 +100,8 @@ public final class Guards {
         String descriptor = signature instanceof MethodType method ? method.descriptorString() : "";
         if (type instanceof Class<?> owner
                 && !isOfProgram(owner)
-                && !Confinement.isFree(Places.nameOf(owner), (String) member, descriptor)) {
-            refuse(LibraryRules.refusal(Places.nameOf(owner), (String) member, null));
+                && !Confinement.isFree(SourceLines.nameOf(owner), (String) member, descriptor)) {
+            refuse(LibraryRules.refusal(SourceLines.nameOf(owner), (String) member, null));
         }
     }
 

@@ -38,12 +38,12 @@ public final class LoadedProgram extends MeteredCode {
     private volatile Classes running;
 
     private LoadedProgram(Jar jar) {
-        super(Budget.DEPLOYED);
+        super(TurnBudget.DEPLOYED);
         Map<String, ClassModel> models = jar.programClasses();
         hasLibraries = !jar.libraries().isEmpty();
-        Places places = new Places(models);
+        SourceLines places = new SourceLines(models);
         Rewriter rewriter = new Rewriter(models, jar.libraries());
-        new Inspector(models, rewriter, places).inspect();
+        new BytecodeCheck(models, rewriter, places).inspect();
         models.forEach((name, model) -> rewriter.addOwn(name, model, places));
         ProgramLoader loader = new ProgramLoader(rewriter);
         running = new Classes(loader);
@@ -112,7 +112,7 @@ public final class LoadedProgram extends MeteredCode {
     }
 
     /** All at once and now, because an initializer that was aborted in one vat's turn would fail every vat. */
-    private Class<?> initialize(String internalName, ProgramLoader loader, Places places) {
+    private Class<?> initialize(String internalName, ProgramLoader loader, SourceLines places) {
         String name = internalName.replace('/', '.');
         Meter meter = Meter.current();
         try {
@@ -160,10 +160,10 @@ public final class LoadedProgram extends MeteredCode {
         }
     }
 
-    private void addDurableTypes(List<Class<?>> classes, Places places) {
+    private void addDurableTypes(List<Class<?>> classes, SourceLines places) {
         List<String> problems = new ArrayList<>();
         for (Class<?> type : classes) {
-            String name = Places.nameOf(type);
+            String name = SourceLines.nameOf(type);
             try {
                 if (Durable.class.isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers())) {
                     ObjectType durable = describeDurable(type);

@@ -73,7 +73,7 @@ public final class Meter {
     private volatile long turn;
 
     private long allocatedBeforeBytes;
-    private Budget budget = Budget.CLASS_PATH;
+    private TurnBudget budget = TurnBudget.CLASS_PATH;
     private volatile @Nullable Verdict verdict;
     private volatile boolean wasForced;
 
@@ -96,7 +96,7 @@ public final class Meter {
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only its own thread writes it.
-    void start(Budget allowed) {
+    void start(TurnBudget allowed) {
         if (turn == 0) {
             Watchdog.watch(new Watch(thread, this));
         }

@@ -5,9 +5,9 @@ import java.time.Duration;
 
 /** Classes that {@link Metering} has rewritten, whose turns run on a budget. */
 public abstract class MeteredCode implements Code {
-    private Budget budget;
+    private TurnBudget budget;
 
-    MeteredCode(Budget budget) {
+    MeteredCode(TurnBudget budget) {
         this.budget = budget;
     }
 

@@ -58,7 +58,8 @@ final class Metering implements CodeTransform {
             ClassModel model, ClassHierarchyResolver hierarchy, boolean canLock, @Nullable Confinement confinement) {
         ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
         ClassModel expanded = MethodReferences.expand(Initializers.addTo(model, files), files);
-        ClassModel confined = confinement == null ? expanded : confinement.confine(expanded, files);
+        ClassModel ordered = InsertionOrder.keep(expanded, files);
+        ClassModel confined = confinement == null ? ordered : confinement.confine(ordered, files);
         return files.transformClass(confined, (builder, element) -> {
             if (element instanceof MethodModel method
                     && method.code().orElse(null) instanceof CodeAttribute code
@@ -80,7 +81,7 @@ final class Metering implements CodeTransform {
         for (CodeElement element : code) {
             boolean isMetered = switch (element) {
                 case LabelTarget target -> !passed.add(target.label());
-                case InvokeInstruction call -> Charge.of(call) != Charge.NONE;
+                case InvokeInstruction call -> MemoryCharge.of(call) != MemoryCharge.NONE;
                 case InvokeDynamicInstruction _,
                         ExceptionCatch _,
                         NewPrimitiveArrayInstruction _,
@@ -99,7 +100,7 @@ final class Metering implements CodeTransform {
     private static boolean leavesProgram(CodeElement element) {
         return switch (element) {
             case InvokeInstruction call ->
-                switch (Charge.of(call)) {
+                switch (MemoryCharge.of(call)) {
                     case NONE -> call.typeSymbol().returnType().equals(CD_String);
                     case OWN -> call.isInterface();
                     default -> true;
@@ -221,7 +222,7 @@ final class Metering implements CodeTransform {
             ClassDesc stream = invocation.typeSymbol().returnType();
             out.invokestatic(STREAMS, "watch", MethodTypeDesc.of(stream, stream));
         }
-        switch (Charge.of(invocation)) {
+        switch (MemoryCharge.of(invocation)) {
             case NONE, OWN -> {}
             case SMALL -> call(out.aload(meterSlot), "calledSmall");
             case TEXT -> call(out.dup().aload(meterSlot).swap(), "madeText", CD_Object);

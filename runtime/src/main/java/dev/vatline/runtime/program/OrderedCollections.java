@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -14,7 +15,7 @@ import java.util.stream.Collector;
 import java.util.stream.Collectors;
 
 /**
- * The JDK's unmodifiable sets and maps iterate in another order in each process, so a failover could change a program's
+ * The JDK's unmodifiable and collected sets and maps can iterate in another order in each process, so a failover could change a program's
  * results. These keep the order in which their items were given. See {@link Replacements}.
  */
 public final class OrderedCollections {
@@ -59,8 +60,25 @@ public final class OrderedCollections {
         return frozen(map);
     }
 
+    public static <T> Collector<T, ?, Set<T>> toSet() {
+        return Collectors.toCollection(LinkedHashSet::new);
+    }
+
+    public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
+            Function<T, K> keys, Function<T, V> values, BinaryOperator<V> merge) {
+        return Collectors.toMap(keys, values, merge, LinkedHashMap::new);
+    }
+
+    public static <T, K> Collector<T, ?, Map<K, List<T>>> groupingBy(Function<T, K> keys) {
+        return groupingBy(keys, Collectors.toList());
+    }
+
+    public static <T, K, A, V> Collector<T, ?, Map<K, V>> groupingBy(Function<T, K> keys, Collector<T, A, V> values) {
+        return Collectors.groupingBy(keys, LinkedHashMap::new, values);
+    }
+
     public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
-        return Collectors.collectingAndThen(Collectors.toCollection(LinkedHashSet<T>::new), OrderedCollections::copyOf);
+        return Collectors.collectingAndThen(OrderedCollections.<T>toSet(), OrderedCollections::copyOf);
     }
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(Function<T, K> keys, Function<T, V> values) {
@@ -70,9 +88,7 @@ public final class OrderedCollections {
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
             Function<T, K> keys, Function<T, V> values, BinaryOperator<V> merge) {
-        return Collectors.collectingAndThen(
-                Collectors.<T, K, V, Map<K, V>>toMap(keys, values, merge, LinkedHashMap::new),
-                OrderedCollections::copyOf);
+        return Collectors.collectingAndThen(toMap(keys, values, merge), OrderedCollections::copyOf);
     }
 
     private static <K, V> void putNew(Map<K, V> map, K key, V value) {

@@ -1,6 +1,6 @@
 package dev.vatline.runtime.program;
 
-import static dev.vatline.runtime.program.Reading.RISK;
+import static dev.vatline.runtime.program.SharedValueFlow.RISK;
 import static java.lang.constant.ConstantDescs.CD_Object;
 
 import dev.vatline.runtime.bytecode.StackEffect;
@@ -12,7 +12,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.util.List;
 import java.util.Set;
 
-/** For {@link Reading}: the JDK's methods that only read an array or a collection, and the marks of their results. */
+/** For {@link SharedValueFlow}: the JDK's methods that only read an array or a collection, and the marks of their results. */
 final class ReadingCalls {
     /** These tell of the container or its keys, which are always constants. */
     private static final Set<String> QUERIES = AllowList.words("", """

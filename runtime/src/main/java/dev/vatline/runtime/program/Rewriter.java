@@ -54,7 +54,7 @@ final class Rewriter {
     }
 
     /** Throws {@link ProgramRefused} if it cannot be done. */
-    void addOwn(String internalName, ClassModel model, Places places) {
+    void addOwn(String internalName, ClassModel model, SourceLines places) {
         try {
             own.put(internalName, Metering.rewrite(model, hierarchy, false, new Confinement(this)));
         } catch (IllegalArgumentException error) {

@@ -1,7 +1,6 @@
 package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.program.Constancy.Changeable;
-import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -15,26 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that nothing in a program's static fields can change once its initializers have run. A field holds either a
- * constant, or an array or collection that the program's code {@linkplain Reading only reads}.
+ * constant, or an array or collection that the program's code {@linkplain SharedValueFlow only reads}.
  */
 final class Statics {
     /** A field whose every use has been followed. */
     private record Followed(Field field, int levels) {}
 
     private final ProgramLoader loader;
-    private final Places places;
+    private final SourceLines places;
     private final Constancy constancy;
     private final Deque<Object> ownObjects = new ArrayDeque<>();
     private final Set<Followed> followed = new HashSet<>();
 
-    Statics(ProgramLoader loader, Places places, Origins origins) {
+    Statics(ProgramLoader loader, SourceLines places, Origins origins) {
         this.loader = loader;
         this.places = places;
-        boolean canReadsReorder = places.sites()
-                .anyMatch(site -> site.element() instanceof InvokeInstruction call
-                        && call.owner().name().equalsString("java/util/LinkedHashMap")
-                        && call.type().equalsString("(IFZ)V"));
-        constancy = new Constancy(loader, origins, canReadsReorder, ownObjects::add);
+        constancy = new Constancy(loader, origins, ownObjects::add);
     }
 
     void check(Collection<Class<?>> classes) {
@@ -50,7 +45,7 @@ final class Statics {
                     }
                 } catch (Changeable what) {
                     ownObjects.clear();
-                    problems.add(places.ofMember(Places.nameOf(type), field.getName()) + ": the static field "
+                    problems.add(places.ofMember(SourceLines.nameOf(type), field.getName()) + ": the static field "
                             + field.getName() + " holds " + what.getMessage()
                             + ": vats cannot share mutable state. Make it a constant, with List.copyOf, Map.copyOf or a"
                             + " record, or make it in the method that uses it");
@@ -86,8 +81,8 @@ final class Statics {
         }
         for (Site site : accesses(field)) {
             boolean isInConstructor = site.isIn("<init>")
-                    && site.type().thisClass().name().equalsString(Places.nameOf(field.getDeclaringClass()));
-            if (Places.isWrite(site) && !isInConstructor && !site.isIn("<clinit>")) {
+                    && site.type().thisClass().name().equalsString(SourceLines.nameOf(field.getDeclaringClass()));
+            if (SourceLines.isWrite(site) && !isInConstructor && !site.isIn("<clinit>")) {
                 throw new Changeable(what + " is set by " + site);
             }
         }
@@ -96,6 +91,15 @@ final class Statics {
     private void checkField(Field field, @Nullable Object owner) throws Changeable {
         Object value = read(field, owner);
         int levels = constancy.openLevels(value);
+        if (value != null && loader.isOfLibrary(value.getClass()) && followed.add(new Followed(field, 0))) {
+            for (Site site : accesses(field)) {
+                Site change =
+                        SourceLines.isWrite(site) || site.isIn("<clinit>") ? null : SharedValueFlow.firstChange(site);
+                if (change != null) {
+                    throw new Changeable(Constancy.show(value) + ", which " + change + " changes");
+                }
+            }
+        }
         if (value == null || levels == 0 || !followed.add(new Followed(field, levels))) {
             return;
         }
@@ -104,7 +108,8 @@ final class Statics {
             throw new Changeable(value);
         }
         for (Site site : accesses(field)) {
-            Site risk = Places.isWrite(site) || site.isIn("<clinit>") ? null : Reading.firstRisk(site, levels);
+            Site risk =
+                    SourceLines.isWrite(site) || site.isIn("<clinit>") ? null : SharedValueFlow.firstRisk(site, levels);
             if (risk != null) {
                 throw new Changeable(Constancy.show(value) + ", which " + risk + " could change or pass on");
             }
@@ -112,7 +117,7 @@ final class Statics {
     }
 
     private List<Site> accesses(Field field) {
-        return places.accesses(Places.nameOf(field.getDeclaringClass()), field.getName());
+        return places.accesses(SourceLines.nameOf(field.getDeclaringClass()), field.getName());
     }
 
     private static @Nullable Object read(Field field, @Nullable Object owner) {

@@ -1,7 +1,7 @@
 package dev.vatline.runtime.program;
 
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Spliterator;
@@ -66,7 +66,7 @@ public final class Streams {
     }
 
     public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(Function<T, K> keys, Function<T, V> values) {
-        return toNewKeys(HashMap::new, keys, values);
+        return toNewKeys(LinkedHashMap::new, keys, values);
     }
 
     static <T, K, V> Collector<T, ?, Map<K, V>> toNewKeys(

@@ -189,7 +189,7 @@ public final class Substitutes {
                 String descriptor = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
                         .descriptorString();
                 for (String name : original.methods()) {
-                    names.computeIfAbsent(Places.nameOf(original.owner()) + "." + name, _ -> new HashMap<>())
+                    names.computeIfAbsent(SourceLines.nameOf(original.owner()) + "." + name, _ -> new HashMap<>())
                             .put(descriptor, method.getName());
                 }
             }

@@ -12,34 +12,63 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values that one turn has got from tables or put in them, and could still change in place to no effect. */
 final class RowCopies {
-    /** The containers in what was put in one row, and in what was got from it since. */
-    private record Copies(String table, List<Container> put, List<Container> got) {
-        Copies(String table) {
-            this(table, new ArrayList<>(), new ArrayList<>());
-        }
-    }
+    /**
+     * The containers in what was put in one row, and in each copy that was got from it since.
+     *
+     * @param outdated those of the copies that were got before another copy was put
+     */
+    private record Copies(String table, List<Container> put, List<List<Container>> got, List<Container> outdated) {}
 
     /** By table, then by whole key. */
     private final Map<RowTable<?, ?>, Map<byte[], Copies>> tables = new LinkedHashMap<>();
 
     void got(RowTable<?, ?> table, byte[] key, Object value) {
-        Contents.collect(
-                value,
-                rowsOf(table)
-                        .computeIfAbsent(key, _ -> new Copies(table.name()))
-                        .got());
+        List<Container> copy = new ArrayList<>();
+        Contents.collect(value, copy);
+        rowsOf(table)
+                .computeIfAbsent(key, _ -> new Copies(table.name(), List.of(), new ArrayList<>(), List.of()))
+                .got()
+                .add(copy);
     }
 
     /** A null value is a removal. Either way, what the row had before no longer matters. */
     void put(RowTable<?, ?> table, byte[] key, @Nullable Object value) {
-        Copies copies = new Copies(table.name());
-        Contents.collect(value, copies.put());
-        rowsOf(table).put(key, copies);
+        List<Container> put = new ArrayList<>();
+        Contents.collect(value, put);
+        rowsOf(table)
+                .compute(key, (_, before) -> new Copies(table.name(), put, new ArrayList<>(), outdatedBy(put, before)));
+    }
+
+    /**
+     * A payment to oneself gets one row twice, changes both copies and puts both. With a map they would be one object, but
+     * here the second would undo the first. So that throws.
+     */
+    private static List<Container> outdatedBy(List<Container> put, @Nullable Copies row) {
+        if (row == null || (row.got().size() < 2 && row.outdated().isEmpty())) {
+            return List.of();
+        }
+        Set<Object> saved = Collections.newSetFromMap(new IdentityHashMap<>());
+        put.forEach(container -> saved.add(container.object()));
+        if (row.outdated().stream().anyMatch(old -> saved.contains(old.object()) && old.hasChanged())) {
+            throw new ValueException(
+                    ValueException.Kind.UNSAVED_CHANGE,
+                    "two copies of one row of table " + row.table()
+                            + " were changed and put, so the first change would be lost: use update");
+        }
+        Map<Boolean, List<List<Container>>> byUse = row.got().stream()
+                .collect(Collectors.partitioningBy(
+                        copy -> copy.stream().anyMatch(container -> saved.contains(container.object()))));
+        List<Container> outdated = new ArrayList<>(row.outdated());
+        if (!byUse.getOrDefault(true, List.of()).isEmpty()) {
+            byUse.getOrDefault(false, List.of()).forEach(outdated::addAll);
+        }
+        return outdated;
     }
 
     /**
@@ -50,8 +79,8 @@ final class RowCopies {
         Set<Object> saved = null;
         for (Map<byte[], Copies> rows : tables.values()) {
             for (Copies row : rows.values()) {
-                for (Container container : row.got()) {
-                    if (container.hasChanged()) {
+                for (List<Container> copy : row.got()) {
+                    if (copy.stream().anyMatch(Container::hasChanged)) {
                         throw unsaved(row, "get");
                     }
                 }

@@ -204,10 +204,10 @@ public final class RowTable<K, V> implements Table<K, V> {
             scope.changed(this, owner);
             changes = new TreeMap<>(Arrays::compareUnsigned);
         }
-        changes.put(whole, row);
         if (slot().isMutable()) {
             scope.copies().put(this, whole, value);
         }
+        changes.put(whole, row);
     }
 
     @SuppressWarnings("unchecked")

@@ -4,6 +4,7 @@ import dev.vatline.values.Label;
 import dev.vatline.values.RoundTrip;
 import dev.vatline.values.Scalar;
 import dev.vatline.values.Scope;
+import dev.vatline.values.SharedValues;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
@@ -16,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * An object's saved form: a list of the format's version, its class, the interface that it was exported under (null
  * for its class's only one) and its fields by name (null for a vat's first object, until its constructor has run).
+ * If its fields share anything that can change, a fifth item says where.
  */
 public final class SavedState {
     private static final int VERSION = 1;
+    private static final int USUAL_ITEMS = 4;
 
     private SavedState() {}
 
@@ -41,15 +44,19 @@ public final class SavedState {
     }
 
     static Value write(LiveObject object, Code code, TurnScope scope) {
-        return ValueWriter.write(scope, out -> {
+        Value state = ValueWriter.write(scope, out -> {
             writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), out);
             out.restore(scope.kept());
+            out.keepSharing();
             out.startFields(object.type().form());
             for (ObjectType.Slot slot : object.type().slotsInOrder()) {
                 try {
                     Object value = ObjectType.get(slot.field(), object.instance());
                     out.field(slot.label(), value);
                     RoundTrip.require(value, slot.shape());
+                    if (LiveViews.mayBeView(value)) {
+                        LiveViews.requireIndependent(Objects.requireNonNull(value), object);
+                    }
                 } catch (ValueException error) {
                     throw error.in(place(object.type(), slot.label().text()));
                 }
@@ -58,8 +65,51 @@ public final class SavedState {
                 out.field(object.unknownFields().get(i));
             }
             out.endFields();
+            out.appendRepeats();
             out.endList();
         });
+        SharedValues shared = sharedIn(state);
+        if (shared != null) {
+            requireShared(state, shared, object.type(), scope);
+        }
+        return state;
+    }
+
+    private static @Nullable SharedValues sharedIn(Value state) {
+        if (ValueReader.listSize(state) != USUAL_ITEMS + 1) {
+            return null;
+        }
+        return ValueReader.read(state, null, in -> {
+            skipItems(in, USUAL_ITEMS);
+            return new SharedValues(in);
+        });
+    }
+
+    /** Reads the state back, to check that fields which share an object have types that let them share it again. */
+    private static void requireShared(Value state, SharedValues shared, ObjectType type, TurnScope scope) {
+        ValueReader.read(state, scope, in -> {
+            in.share(shared);
+            skipItems(in, USUAL_ITEMS - 1);
+            for (ObjectType.Slot slot : type.slotsInOrder()) {
+                in.nextField();
+                in.value(slot.shape());
+                try {
+                    shared.requireAllShared();
+                } catch (ValueException error) {
+                    throw error.in(place(type, slot.label().text()));
+                }
+            }
+            return type;
+        });
+    }
+
+    /** Moves to the item after those. */
+    private static void skipItems(ValueReader in, int count) {
+        for (int i = 0; i < count; i++) {
+            in.nextItem();
+            in.skip();
+        }
+        in.nextItem();
     }
 
     static LiveObject read(Value state, long name, Code code, TurnScope scope) {
@@ -74,6 +124,7 @@ public final class SavedState {
                 object.restore(scope);
                 scope.begin(object);
                 in.onUnknown(scope.kept());
+                in.share(sharedIn(state));
                 SavedFields.read(in, object);
             }
             return object;
@@ -87,6 +138,7 @@ public final class SavedState {
             while (in.nextItem()) {
                 if (in.isFields()) {
                     SavedFields.scan(in, type, found);
+                    break;
                 }
             }
             return type;
@@ -94,7 +146,7 @@ public final class SavedState {
     }
 
     private static void writeHeader(Label className, @Nullable String interfaceName, ValueWriter out) {
-        out.startList(4);
+        out.startList(USUAL_ITEMS);
         out.value(VERSION);
         out.label(className);
         out.value(interfaceName);

@@ -2,7 +2,7 @@ package dev.vatline.runtime.vat;
 
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.Scope;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its message is a call's message and one more byte, which says whether the last reference is the result's resolver.
  */
-final class Step implements Handle, InvocationHandler {
+final class Step implements NameHandle, InvocationHandler {
     /** Makes the act that says what the step waits for. */
     interface Wait {
         Act toAct(long id, long object, Value message);

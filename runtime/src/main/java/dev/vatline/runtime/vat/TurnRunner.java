@@ -9,8 +9,9 @@ import dev.vatline.api.spi.Ready;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
 import dev.vatline.kernel.turn.Turn;
+import dev.vatline.runtime.logging.Stacks;
 import dev.vatline.runtime.logging.TurnLog;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
 import dev.vatline.values.RemoteMethod;
@@ -161,7 +162,7 @@ public final class TurnRunner {
         if (result instanceof Ready.Rejected<?>) {
             return Outcomes.of(result, scope);
         }
-        Handle handle = result instanceof Remote ? References.handleOf(result) : null;
+        NameHandle handle = result instanceof Remote ? References.handleOf(result) : null;
         return handle == null || handle instanceof Step ? Outcome.Data.NOTHING : new Outcome.Reference(handle.name());
     }
 
@@ -213,6 +214,7 @@ public final class TurnRunner {
     private Turn undone(Throwable error) {
         Outcome.Failure failure;
         boolean isDeliberate = false;
+        String stack = "";
         try {
             code.noteThrown(error);
             code.checkBudget();
@@ -220,6 +222,7 @@ public final class TurnRunner {
             isDeliberate = error instanceof Refusal || error instanceof Failure;
             if (!isDeliberate) {
                 log(error);
+                stack = delivery.isContinuation() ? Stacks.toSave(error) : "";
             }
         } catch (Throwable worse) {
             boolean trusted = worse.getClass().getClassLoader() == null
@@ -229,6 +232,7 @@ public final class TurnRunner {
                     : Outcomes.threw(new Refusal("its exception could not be read"), scope.origin());
             if (trusted && worse.getCause() == null) {
                 log(worse);
+                stack = Stacks.toSave(worse);
             }
         }
         failure = progress == Progress.STARTED ? failure : failure.asNotRun();
@@ -239,7 +243,9 @@ public final class TurnRunner {
             return unreadable(scope, failure);
         }
         // A call that throws is undone whole, and its caller is told. A step is the rest of work that has taken effect.
-        return delivery.isContinuation() && !isDeliberate ? Turn.parked(failure) : Turn.failed(failure);
+        return delivery.isContinuation() && !isDeliberate
+                ? Turn.parked(failure.withDetails(stack))
+                : Turn.failed(failure);
     }
 
     /** A call that cannot be read is its caller's mistake, and a host's refusals are answers. */

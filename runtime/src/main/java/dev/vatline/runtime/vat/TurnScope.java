@@ -5,8 +5,8 @@ import dev.vatline.api.Remote;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.values.Handle;
 import dev.vatline.values.KeptComponents;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One turn's objects and acts. Nothing here outlives the turn, so a turn that fails leaves no trace. */
 public final class TurnScope implements Scope {
-    private record Held(long name, TurnScope scope) implements Handle {}
+    private record Held(long name, TurnScope scope) implements NameHandle {}
 
     private final Delivery delivery;
     private final List<Act> acts = new ArrayList<>(4);
@@ -83,12 +83,12 @@ public final class TurnScope implements Scope {
     }
 
     @Override
-    public Handle handle(long name) {
+    public NameHandle handle(long name) {
         return new Held(name, this);
     }
 
     @Override
-    public long mention(Handle handle) {
+    public long mention(NameHandle handle) {
         if (!equals(handle.scope())) {
             throw new IllegalArgumentException("a reference was kept outside saved state, and is from another turn");
         }
@@ -96,7 +96,7 @@ public final class TurnScope implements Scope {
     }
 
     @Override
-    public Handle call(Handle target, Value message) {
+    public NameHandle call(NameHandle target, Value message) {
         long name = target.name();
         long result = delivery().fresh(Names.Kind.PROMISE);
         add(new Act.Send(name, message, result), message.sizeBytes());
@@ -104,29 +104,29 @@ public final class TurnScope implements Scope {
     }
 
     @Override
-    public void tell(Handle target, Value message) {
+    public void tell(NameHandle target, Value message) {
         add(new Act.Send(target.name(), message, Names.NONE), message.sizeBytes());
     }
 
     @Override
-    public @Nullable Outcome outcome(Handle promise) {
+    public @Nullable Outcome outcome(NameHandle promise) {
         return delivery().outcome(promise.name());
     }
 
     @Override
-    public void resolve(Handle resolver, Outcome outcome) {
+    public void resolve(NameHandle resolver, Outcome outcome) {
         add(new Act.Resolve(resolver.name(), outcome), outcome.sizeBytes());
     }
 
     @Override
-    public Handle broken(Outcome.Failure failure) {
+    public NameHandle broken(Outcome.Failure failure) {
         Act.MakePromise promise = makePromise();
         resolve(handle(promise.resolver()), failure);
         return handle(promise.promise());
     }
 
     @Override
-    public Handle export(Remote object) {
+    public NameHandle export(Remote object) {
         LiveObject live = live(durable(object));
         live.exported();
         return handle(live.name());

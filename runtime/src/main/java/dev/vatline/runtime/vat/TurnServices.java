@@ -10,7 +10,7 @@ import dev.vatline.api.Timer;
 import dev.vatline.api.spi.CurrentTurn;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.turn.Delivery;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.Scalar;
 import dev.vatline.wire.Act;
@@ -131,7 +131,7 @@ final class TurnServices extends CurrentTurn {
         long[] names = new long[promises.size()];
         int named = 0;
         for (Remote promise : promises) {
-            Handle handle = References.handleOf(Objects.requireNonNull(promise, "cannot wait for null"));
+            NameHandle handle = References.handleOf(Objects.requireNonNull(promise, "cannot wait for null"));
             if (handle != null) {
                 names[named++] = scope.mention(handle);
             }

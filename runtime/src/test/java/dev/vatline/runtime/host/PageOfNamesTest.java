@@ -44,7 +44,7 @@ class PageOfNamesTest {
                 .limit(shards)
                 .toList();
         all.forEach(entry -> held.get(entry.kernel()).add(entry));
-        for (var page = PageOfNames.of("", "", limit, Reach.UNLIMITED, shards); ; page = page.wider()) {
+        for (var page = PageOfNames.of("", "", limit, Reach.UNLIMITED, 1.0 / shards, 0); ; page = page.wider()) {
             int share = page.share();
             rowsAsked += shards * share;
             List<Directory.Entry> entries = page.merge(held.stream()

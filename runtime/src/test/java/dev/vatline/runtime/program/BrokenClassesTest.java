@@ -32,7 +32,7 @@ class BrokenClassesTest {
         Thread.ofPlatform()
                 .uncaughtExceptionHandler((_, error) -> fatal.add(error))
                 .start(() -> {
-                    Meter.current().start(Budget.DEPLOYED);
+                    Meter.current().start(TurnBudget.DEPLOYED);
                     Meter.current().noteThrown(catchThrowable(use::run));
                     Meter.current().end();
                 })

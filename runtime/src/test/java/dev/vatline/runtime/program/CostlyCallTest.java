@@ -146,7 +146,7 @@ class CostlyCallTest {
                         program.limitProcessorTime(SHORT_TIME);
                     }
                     Throwable failure = catchThrowable(() -> bench.ask(job, "run"));
-                    program.limitProcessorTime(Budget.DEPLOYED.time());
+                    program.limitProcessorTime(TurnBudget.DEPLOYED.time());
                     assertThat(failure).hasMessageContainingAll("TurnAborted", reason);
                     assertThat(failure).hasMessageNotContaining(":-1)");
                     assertThat(Thread.interrupted()).isFalse();

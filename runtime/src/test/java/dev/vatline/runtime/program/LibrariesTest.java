@@ -55,15 +55,15 @@ class LibrariesTest {
                         GUAVA,
                         "com.google.common.collect.* com.google.common.cache.* com.google.common.hash.*",
                         """
+                        LoadingCache<Integer, Integer> squares =
+                            CacheBuilder.newBuilder().maximumSize(10).recordStats().build(CacheLoader.from(n -> n * n));
                         Multimap<Integer, String> byLength = Multimaps.index(NAMES, String::length);
-                        result = byLength + " " + SQUARES.getUnchecked(7) + " " + Range.closed(1, 5).contains(3) + " "
+                        result = byLength + " " + squares.getUnchecked(7) + " " + Range.closed(1, 5).contains(3) + " "
                             + Hashing.sha256().hashUnencodedChars("a").toString().length() + " "
                             + NAMES.stream().sorted(Ordering.natural().reversed()).collect(ImmutableSet.toImmutableSet());
                         """,
                         """
                         static final ImmutableList<String> NAMES = ImmutableList.of("ann", "bob", "cleo");
-                        static final LoadingCache<Integer, Integer> SQUARES =
-                            CacheBuilder.newBuilder().maximumSize(10).recordStats().build(CacheLoader.from(n -> n * n));
                         """))
                 .isEqualTo("{3=[ann, bob], 4=[cleo]} 49 true 64 [cleo, bob, ann]");
     }
@@ -193,15 +193,47 @@ class LibrariesTest {
                 .hasMessageContaining("the static field SEEN holds a com.google.common.collect.ArrayListMultimap");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Cache<String, Long> SHARED = CacheBuilder.newBuilder().build() | SHARED.get("a", () -> now().toEpochMilli());
+            Stopwatch SHARED = Stopwatch.createUnstarted()                 | SHARED.start();
+            MutableInt SHARED = new MutableInt()                           | result = SHARED.incrementAndGet();
+            MutableObject<Object> SHARED = new MutableObject<>()           | var same = SHARED; same.setValue(count > 1 ? this : 1);
+            """)
+    void aLibrarysObjectThatWouldCarryStateBetweenTurnsIsRefused(String field, String body) {
+        assertThatThrownBy(() -> run(
+                        field.startsWith("Mutable") ? LANG : GUAVA,
+                        field.startsWith("Mutable")
+                                ? "org.apache.commons.lang3.mutable.*"
+                                : "com.google.common.cache.* com.google.common.base.Stopwatch",
+                        body,
+                        "static final " + field + ";"))
+                .hasMessageContainingAll("the static field SHARED holds", "vats cannot share mutable state");
+    }
+
+    @Test
+    void aLibrarysConstantCanBeAddedToAndALocalObjectChanged() {
+        assertThat(
+                        run(
+                                LANG,
+                                "org.apache.commons.lang3.math.* org.apache.commons.lang3.mutable.*",
+                                "MutableInt mine = new MutableInt(); mine.add(ONE); result = HALF.add(HALF) + \" \" + mine;",
+                                "static final Fraction HALF = Fraction.ONE_HALF; static final MutableInt ONE = new MutableInt(1);"))
+                .isEqualTo("1/1 1");
+    }
+
+    /** A memoizing supplier stands for a cache inside a library, which no check can see. */
     @Test
     void cachesAreDroppedWhenATurnIsAbortedInALibraryAndAKeptTableIsUseless() {
         Bench bench = bench(GUAVA, "com.google.common.cache.*", """
-                result = CACHE.size(); CACHE.put(count, rows);
-                if (count == 3) CACHE.get(9, () -> { while (true) {} });
+                Cache<Integer, Table<String, String>> cache = CACHE.get();
+                result = cache.size(); cache.put(count, rows);
+                if (count == 3) cache.get(9, () -> { while (true) {} });
                 """, """
-                static final Cache<Integer, Table<String, String>> CACHE = CacheBuilder.newBuilder().build();
+                static final Supplier<Cache<Integer, Table<String, String>>> CACHE =
+                    com.google.common.base.Suppliers.memoize(() -> CacheBuilder.newBuilder().build());
                 final Table<String, String> rows = table();
-                public Promise<String> other() { return Promise.of(CACHE.getIfPresent(1).get("secret")); }
+                public Promise<String> other() { return Promise.of(CACHE.get().getIfPresent(1).get("secret")); }
                 """);
         long app = bench.create("app.App");
         bench.ask(app, "run");

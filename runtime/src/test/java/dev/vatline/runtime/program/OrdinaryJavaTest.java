@@ -83,6 +83,32 @@ class OrdinaryJavaTest {
                 .isEqualTo("[fbeadchg] {z=1, x=2, y=3} duplicate element: 1");
     }
 
+    @Test
+    void hashMapsAndSetsKeepTheOrderThatTheyWereGiven() {
+        Bench bench = IsolationTest.bench(IsolationTest.program("""
+                List<Month> months = List.of(Month.values()).reversed();
+                Set<Month> sized = HashSet.newHashSet(12);
+                sized.addAll(months);
+                Map<Month, Integer> sums = count > 0 ? new HashMap<>() : new HashMap<>(4);
+                months.forEach(month -> sums.merge(month, 1, Integer::sum));
+                List<Collection<Month>> all = List.of(
+                        new HashSet<>(months),
+                        sized,
+                        sums.keySet(),
+                        months.stream().collect(Collectors.toCollection(HashSet::new)),
+                        months.stream().collect(Collectors.toSet()),
+                        months.stream().collect(Collectors.toMap(m -> m, m -> 1)).keySet(),
+                        months.stream().collect(Collectors.toMap(m -> m, m -> 1, Integer::sum)).keySet(),
+                        months.stream().collect(Collectors.groupingBy(m -> m)).keySet(),
+                        months.stream().collect(Collectors.groupingBy(m -> m, Collectors.counting())).keySet());
+                result = all.stream().filter(each -> List.copyOf(each).equals(months)).count() + " " + RATES.get("a");
+                """, """
+                static final Map<String, Integer> RATES = new HashMap<>(Map.of("a", 1));
+                Map<String, Integer> byAccess() { return new LinkedHashMap<>(16, 1, true); }
+                """));
+        assertThat(bench.ask(bench.create("app.App"), "run")).isEqualTo("9 1");
+    }
+
     private static String run(Code code) {
         Bench bench = Jars.bench(code);
         return (String) bench.ask(bench.create("app.App"), "run");

@@ -149,7 +149,7 @@ public final class Sweep {
     }
 
     private static List<Executable> allowedMembers(Class<?> owner) {
-        String name = Places.nameOf(owner);
+        String name = SourceLines.nameOf(owner);
         Executable[] constructors =
                 Modifier.isAbstract(owner.getModifiers()) ? new Executable[0] : owner.getConstructors();
         return Stream.concat(Stream.of(constructors), Stream.of(owner.getMethods()))

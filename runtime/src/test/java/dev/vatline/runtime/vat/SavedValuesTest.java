@@ -13,15 +13,19 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Currency;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -52,6 +56,12 @@ class SavedValuesTest {
         }
     }
 
+    record Copying(List<String> items) {
+        Copying {
+            items = new ArrayList<>(items);
+        }
+    }
+
     record Cents(long amount) {
         Cents {
             amount *= 100;
@@ -72,6 +82,10 @@ class SavedValuesTest {
         private Map<String, Long> map;
         private Queue<String> queue;
         private final Set<List<String>> sets = new HashSet<>();
+        private List<String> alias;
+        private Collection<String> view;
+        private Optional<Copying> latest;
+        private final Map<Integer, Copying> byNumber = new HashMap<>();
 
         @Override
         @SuppressWarnings({"unchecked", "JdkObsolete"})
@@ -120,6 +134,55 @@ class SavedValuesTest {
                                     .map(Table.Row::value)
                                     .toList() + " " + history);
                 }
+                case "share" -> {
+                    alias = history;
+                    anything = Map.of("inside", history);
+                    view = Collections.unmodifiableList(new ArrayList<>(history));
+                    for (int number = 0; number < 50; number++) {
+                        latest = Optional.of(new Copying(List.of()));
+                        byNumber.put(number, latest.get());
+                    }
+                }
+                case "changeShared" -> {
+                    history.add("h");
+                    latest.orElseThrow().items().add("l");
+                    return Promise.of(List.of(alias, anything, view, byNumber.get(48), byNumber.get(49))
+                            .toString());
+                }
+                case "shareConstant" -> {
+                    alias = List.of();
+                    view = alias;
+                }
+                case "changeOne" -> {
+                    alias.add("a");
+                    return Promise.of(alias + " " + view);
+                }
+                case "sharedAsTwoTypes" -> {
+                    queue = new ArrayDeque<>();
+                    view = queue;
+                }
+                case "wrapper" -> view = Collections.unmodifiableList(history);
+                case "part" ->
+                    view = ((NavigableMap<String, Set<Long>>) days).headMap("z").keySet();
+                case "payOneself" -> {
+                    List<String> from = lists.get("k");
+                    List<String> to = lists.get("k");
+                    from.add("debit");
+                    to.add("credit");
+                    lists.put("k", from);
+                    lists.put("k", to);
+                }
+                case "revert" -> {
+                    List<String> before = lists.get("k");
+                    List<String> changed = lists.get("k");
+                    changed.add("x");
+                    lists.put("k", changed);
+                    changed.add("y");
+                    lists.put("k", changed);
+                    lists.put("k", before);
+                    return run("getChangePut");
+                }
+                case "keySet" -> view = days.keySet();
                 case "changeAfterGet" -> lists.get("k").add("x");
                 case "changeInRecord" -> books.get("k").prices().put("m", 2L);
                 case "changeInPage" ->
@@ -190,8 +253,29 @@ class SavedValuesTest {
     }
 
     @Test
+    void aRowCanBePutBackAsItWas() {
+        assertThat(bench.ask(store, "run", "revert")).isEqualTo("[a, b]");
+    }
+
+    @Test
     void aListThatWasPutCanBeEmptiedOrSavedAgain() {
         assertThat(bench.ask(store, "run", "reuse")).isEqualTo("[[z], [], [a], [x], [x, y]] [z]");
+    }
+
+    @Test
+    void fieldsThatShareAListStillDoInLaterTurns() {
+        bench.ask(store, "run", "share");
+        bench.ask(store, "run", "changeShared");
+
+        assertThat(bench.ask(store, "run", "changeShared"))
+                .isEqualTo("[[h, h], {inside=[h, h]}, [], Copying[items=[]], Copying[items=[l, l]]]");
+    }
+
+    @Test
+    void fieldsThatStartFromOneConstantAreNotShared() {
+        bench.ask(store, "run", "shareConstant");
+
+        assertThat(bench.ask(store, "run", "changeOne")).isEqualTo("[a] []");
     }
 
     @Test
@@ -222,6 +306,11 @@ class SavedValuesTest {
             priority        | would lose its order
             polluted        | expected Long, but got String
             equalItems      | have become equal
+            sharedAsTwoTypes | would come back as two
+            wrapper         | field Store.view: it is a view of history
+            part            | field Store.view: it is a view of days
+            payOneself      | UnsavedChange: two copies of one row of table lists
+            keySet          | field Store.view: it is a view of days
             """)
     void whatWouldNotComeBackTheSameFailsTheTurn(String script, String message) {
         assertThatThrownBy(() -> bench.ask(store, "run", script)).hasMessageContaining(message);

@@ -1,6 +1,6 @@
 package dev.vatline.simulator.consensus;
 
-import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Message.Append;
 import java.util.EnumMap;
@@ -54,7 +54,7 @@ public final class FaultAimer {
 
     private Optional<Moment> change(Append append) {
         return append.entries().stream()
-                .filter(entry -> entry.kind() == Entry.Kind.MEMBERS)
+                .filter(entry -> entry.kind() == LogEntry.Kind.MEMBERS)
                 .reduce((_, later) -> later)
                 .flatMap(entry -> once(Moment.MEMBERS_CHANGED, entry.term(), entry.index()));
     }

@@ -11,12 +11,13 @@ import dev.vatline.oracle.Result;
 import dev.vatline.oracle.program.Voice;
 import dev.vatline.simulator.random.Performer.Item;
 import dev.vatline.simulator.random.Performer.Parcel;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.wire.Outcome;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +87,7 @@ abstract class ApiVoice implements Voice {
             return new Result.Failure(
                     Result.Certainty.valueOf(failure.certainty().name()), failure.message());
         }
-        Handle handle = handleOf(promise);
+        NameHandle handle = handleOf(promise);
         Outcome outcome = handle.scope().outcome(handle);
         if (Outcome.Data.NOTHING.equals(outcome)) {
             return new Result.Data("");
@@ -130,12 +131,12 @@ abstract class ApiVoice implements Voice {
         return ref;
     }
 
-    /** A stranded reference arrives as a new, broken promise. */
+    /** A stranded reference, or a promise whose outcome was lost, arrives as a new, broken promise. */
     private boolean mayStandIn(Ref ref) {
         return ref.isPromise()
                 && Promise.of(callable(ref))
                         .failure()
-                        .filter(failure -> failure.type().equals("Stranded"))
+                        .filter(failure -> Set.of("Stranded", "Abandoned").contains(failure.type()))
                         .isPresent();
     }
 
@@ -155,7 +156,7 @@ abstract class ApiVoice implements Voice {
         return (Resolver<Parcel>) Objects.requireNonNull(known.get(ref), ref.name());
     }
 
-    private static Handle handleOf(Object reference) {
+    private static NameHandle handleOf(Object reference) {
         return Objects.requireNonNull(References.handleOf(reference));
     }
 }

@@ -28,5 +28,7 @@ public enum Chore {
     /** Loses a region for good, and abandons its kernels. A run with this chore has no other, but for {@link #MOVE_VATS}. */
     ABANDON,
     /** Moves every vat from kernel to kernel, as often as it can. */
-    MOVE_VATS
+    MOVE_VATS,
+    /** Puts most vats in one region and spares it most chance faults, so that its kernels run far ahead on each other. */
+    GATHER
 }

@@ -43,8 +43,10 @@ final class Departures {
         world.run(Duration.ofNanos(Math.max(0, endNanos - world.nowNanos())));
         world.settle();
         long sessions = world.census().sessions();
-        if (sessions != sessionsBefore - 1) {
-            throw world.failure("a session outlived close(): " + sessions + " are left, of " + sessionsBefore);
+        // More may go: a client can still be ending the short session that it started with.
+        if (sessions >= sessionsBefore || sessions < clients.size() - 1) {
+            throw world.failure("close() must end the session with no name, and keep the others: " + sessions
+                    + " are left, of " + sessionsBefore);
         }
     }
 

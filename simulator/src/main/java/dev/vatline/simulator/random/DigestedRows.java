@@ -1,5 +1,6 @@
 package dev.vatline.simulator.random;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Rows;
 import dev.vatline.kernel.store.Restored;
 import java.nio.ByteBuffer;
@@ -27,7 +28,11 @@ final class DigestedRows implements Rows {
         Arrays.fill(end, (byte) 0xFF);
         for (byte space = 0; space <= Recorder.SPACE; space++) {
             end[0] = space;
-            for (Row row : rows.scan(new byte[] {space}, end.clone(), MOST_ROWS, false)) {
+            List<Row> found = rows.scan(new byte[] {space}, end.clone(), MOST_ROWS, false);
+            if (found.size() == MOST_ROWS) {
+                throw new AssertionError("kernel " + kernel + " has a million rows or more in space " + space);
+            }
+            for (Row row : found) {
                 digest += hash(row.key(), row.value());
             }
         }
@@ -63,6 +68,13 @@ final class DigestedRows implements Rows {
     public void delete(byte[] key) {
         change(key, null);
         rows.delete(key);
+    }
+
+    @Override
+    public void writeLent(byte[] key, @Nullable Encoder value, boolean isInsert) {
+        byte[] bytes = value == null ? null : value.finish();
+        change(key, bytes);
+        rows.writeLent(key, bytes == null ? null : new Encoder().raw(bytes, 0, bytes.length), isInsert);
     }
 
     private void change(byte[] key, byte @Nullable [] value) {

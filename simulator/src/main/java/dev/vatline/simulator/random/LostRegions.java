@@ -12,16 +12,17 @@ import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 
 /**
  * Loses regions in a random run, and abandons their kernels. A lost region is only cut off, so it runs on, and it may
  * come back as soon as the map has given it up.
  */
 final class LostRegions {
-    static final Event MAY_BE_LOST = new Event.MayBeLost(List.of("abandoned", "resolver was let go"));
-
+    private static final List<String> CAUSES = List.of("abandoned", "resolver was let go");
     private static final String SURVIVOR = "east";
     private static final int MOST_ATTEMPTS = 120;
 
@@ -30,6 +31,7 @@ final class LostRegions {
     private final SplittableRandom dice;
     private final SimulatedSalvage tools;
     private final List<String> lost;
+    private long firstAskedMillis = Long.MAX_VALUE;
 
     /** The map's only replica is in the first region. Three replicas outlive one region at a time. */
     LostRegions(World world, Setting setting) {
@@ -56,6 +58,17 @@ final class LostRegions {
         }
     }
 
+    /** What the oracle must know, given every kernel that each vat has been on or was sent to. */
+    Event describe(Map<String, Set<Integer>> kernelsByVat) {
+        Set<String> vats = new TreeSet<>();
+        kernelsByVat.forEach((vat, kernels) -> {
+            if (kernels.stream().anyMatch(world.map()::isAbandoned)) {
+                vats.add(vat);
+            }
+        });
+        return new Event.MayBeLost(vats, firstAskedMillis, CAUSES);
+    }
+
     /** Comes at rest. Every surviving vat must have its name, and after a renewal nothing may be left of the loss. */
     void check(Set<String> survivors) {
         tools.start().run(true);
@@ -76,7 +89,7 @@ final class LostRegions {
         if (setting.replicas() > 1) {
             // The map outlives a region only if its other two replicas are sound.
             world.heal();
-            world.runUntil(() -> world.nodes().stream().allMatch(SimulatedNode::hasCaughtUp));
+            world.runUntil(this::isEveryReplicaSound);
         }
         List<Host> outside = new ArrayList<>(hostsOutside(region));
         while (!outside.isEmpty() && dice.nextInt(20) > 0) {
@@ -92,6 +105,7 @@ final class LostRegions {
         }
         world.heal();
         world.isolate(region);
+        firstAskedMillis = Math.min(firstAskedMillis, world.now().toEpochMilli());
         for (int attempt = 0; !(tools.abandon(region) instanceof AdminReply.Done); attempt++) {
             pause(attempt, "the kernels of " + region + " were never abandoned");
         }
@@ -105,6 +119,15 @@ final class LostRegions {
                     "the lost nodes were never removed: "
                             + world.nodes().getFirst().charter().seats());
         }
+    }
+
+    /** A replica may not have heard that it has lost its vote, so its leader is asked too. */
+    private boolean isEveryReplicaSound() {
+        return world.nodes().stream().allMatch(SimulatedNode::hasCaughtUp)
+                && world.nodes().stream()
+                        .flatMap(node -> node.replicas().stream())
+                        .allMatch(replica ->
+                                replica.knowsLeader() && replica.lagging().isEmpty());
     }
 
     private void heal(String region) {

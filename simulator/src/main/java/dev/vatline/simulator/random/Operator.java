@@ -29,6 +29,7 @@ import dev.vatline.simulator.network.Host;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +61,7 @@ final class Operator {
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private @Nullable SimulatedNode returning;
     private @Nullable VatMover mover;
+    private @Nullable RetiringOperator retiring;
 
     Operator(World world, Setting setting) {
         this.world = world;
@@ -92,6 +94,11 @@ final class Operator {
         if (mover != null) {
             mover.start(setting.vats());
         }
+        if (has(Chore.MOVE_VATS) && setting.seed() % 2 == 1) {
+            retiring = new RetiringOperator(world, admin(), setting.seed());
+            // A merge can only be abandoned whole, so it must not join a lost region to one that survives.
+            retiring.start(setting.temperament().spanMillis(), has(Chore.ABANDON));
+        }
         SimulatedNode dead = returning;
         if (dead != null) {
             soon(() -> CompletableFuture.runAsync(dead::restart, Runnable::run));
@@ -116,12 +123,21 @@ final class Operator {
         }
     }
 
-    /** Comes once lost regions have been abandoned. Notes each vat's kernel, which is an abandoned one if no other has it. */
-    void finishMoves(Map<String, Integer> homes) {
+    /**
+     * Comes once lost regions have been abandoned. Fills in each vat's kernel, which is an abandoned one if no survivor
+     * has it, and every kernel that it was asked to move to.
+     */
+    void finishMoves(Map<String, Integer> homes, Map<String, Set<Integer>> kernelsByVat) {
         if (mover == null) {
             return;
         }
         mover.finish();
+        mover.destinations()
+                .forEach((vat, kernels) ->
+                        kernelsByVat.computeIfAbsent(vat, _ -> new HashSet<>()).addAll(kernels));
+        if (retiring != null) {
+            retiring.finishAfterLoss();
+        }
         world.settle();
         int lost = world.map().heirs().getFirst().abandoned();
         homes.replaceAll((_, kernel) -> kernel < 0 ? kernel : lost);
@@ -147,6 +163,9 @@ final class Operator {
         }
         if (mover != null) {
             mover.finish();
+        }
+        if (retiring != null) {
+            retiring.awaitAnswers();
         }
         unfinished.forEach(world::await);
         awaitHealth();

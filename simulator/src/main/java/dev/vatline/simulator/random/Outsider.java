@@ -15,8 +15,10 @@ import dev.vatline.simulator.World;
 import dev.vatline.simulator.random.Performer.Parcel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,11 @@ final class Outsider extends ApiVoice {
     private final List<Event> events = new ArrayList<>();
     private final List<Ref> newResults = new ArrayList<>();
     private final Set<Ref> watched = new HashSet<>();
+    private final Set<Ref> readAtRest = new HashSet<>();
+
+    /** When each reference that first came in an outcome was found there. */
+    private final Map<Ref, Long> foundMillis = new HashMap<>();
+
     private boolean isDying;
 
     /**
@@ -85,6 +92,9 @@ final class Outsider extends ApiVoice {
      */
     boolean releaseDroppedResolvers() {
         Set<Ref> kept = troupe.kept(Set.of());
+        if (!isDying) {
+            learnUnreadResults(kept);
+        }
         List<Ref> dropped = known.keySet().stream()
                 .filter(ref -> !isDying && ref.kind() == Ref.Kind.RESOLVER && !kept.contains(ref))
                 .toList();
@@ -127,6 +137,18 @@ final class Outsider extends ApiVoice {
     /** Another than {@link #client}, if the process has been replaced. */
     Client latestClient() {
         return process.client();
+    }
+
+    /** A resolver may have come in the value of a promise that the program let go without reading it. */
+    private void learnUnreadResults(Set<Ref> kept) {
+        for (Ref ref : List.copyOf(known.keySet())) {
+            if (ref.isPromise()
+                    && !kept.contains(ref)
+                    && Promise.of(callable(ref)).succeeded()
+                    && readAtRest.add(ref)) {
+                var _ = outcome(ref);
+            }
+        }
     }
 
     private Ref export() {
@@ -212,8 +234,27 @@ final class Outsider extends ApiVoice {
     }
 
     @Override
+    public @Nullable Result outcome(Ref ref) {
+        int count = known.size();
+        Result outcome = super.outcome(ref);
+        known.keySet().stream().skip(count).forEach(inner -> foundMillis.put(inner, timeMillis()));
+        return outcome;
+    }
+
+    /**
+     * Outcomes can overtake the calls that wait for a client's thread. So a promise that has just come in an outcome does
+     * not count as held for such a call.
+     */
+    @Override
     public void note(Event event) {
-        events.add(event);
+        if (event instanceof Event.Delivered(String message, Ref object, List<Ref> arguments, List<Ref> untold)) {
+            List<Ref> held = untold.stream()
+                    .filter(promise -> !Objects.equals(foundMillis.get(promise), timeMillis()))
+                    .toList();
+            events.add(new Event.Delivered(message, object, arguments, held));
+        } else {
+            events.add(event);
+        }
     }
 
     private final class Exported implements Performer {

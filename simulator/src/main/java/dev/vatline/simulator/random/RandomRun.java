@@ -27,6 +27,7 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -96,7 +97,7 @@ public final class RandomRun {
 
         long spanMillis = setting.temperament().spanMillis();
         CompletableFuture<?> started = director.client.saved();
-        FaultSchedule schedule = world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(30, 400)));
+        FaultSchedule schedule = world.injectFaults(setting.faults(), setting.faultGap(dice));
         schedule.aimAtConsensus();
         areFaultsOn = true;
         operator.start();
@@ -145,12 +146,14 @@ public final class RandomRun {
     }
 
     private void loseRegions(World world, Operator operator, String mayHaveEnded) {
-        recorder.add(new Step("operator", 0, LostRegions.MAY_BE_LOST));
         loss = new LostRegions(world, setting);
         loss.play();
-        operator.finishMoves(homes);
+        Map<String, Set<Integer>> kernelsByVat = new HashMap<>();
+        homes.forEach((vat, kernel) -> kernelsByVat.put(vat, new HashSet<>(kernel < 0 ? Set.of() : Set.of(kernel))));
+        operator.finishMoves(homes, kernelsByVat);
+        recorder.add(new Step("operator", 0, loss.describe(kernelsByVat)));
         homes.forEach((vat, kernel) -> {
-            if (kernel >= 0 && world.map().kernel(kernel).isAbandoned()) {
+            if (kernel >= 0 && world.map().isAbandoned(kernel)) {
                 recorder.add(new Step("operator", 0, new Event.Ended(vat)));
             } else if (kernel >= 0 && !vat.equals(mayHaveEnded)) {
                 survivors.add(vat);
@@ -181,10 +184,10 @@ public final class RandomRun {
                     .map(backup -> {
                         isRestored = true;
                         recorder.bugs.setActive(false);
-                        World restored = start(setting.plan(this::mayStall)
+                        Plan plan = setting.plan(this::mayStall)
                                 .startingAt(world.now())
-                                .restoring(backup));
-                        List<Violation> violations = judge(restored, List.of());
+                                .restoring(backup);
+                        List<Violation> violations = recorder.aside(() -> judge(start(plan), List.of()));
                         recorder.bugs.setActive(setting.hasBugs());
                         return violations;
                     })
@@ -196,7 +199,10 @@ public final class RandomRun {
         comeToRest(world, clients);
         history = recorder.history(
                 world.kernelIds().stream().map(world::rows).toList(),
-                world.map().heirs().stream().map(ClusterMap.Heir::abandoned).toList());
+                world.map().kernels().stream()
+                        .filter(ClusterMap.Seat::isGone)
+                        .map(ClusterMap.Seat::kernel)
+                        .toList());
         List<Violation> violations = Oracle.check(history);
         if (violations.isEmpty() && setting.isTimed()) {
             violations = Punctuality.check(history, homes, Setting.TIMED_DELAY.toMillis())
@@ -226,9 +232,7 @@ public final class RandomRun {
         for (int vat = 0; vat < setting.vats(); vat++) {
             String state =
                     Actor.firstState(setting.temperament(), isSturdy(vat)).text();
-            int kernels = world.kernelIds().size();
-
-            int kernel = kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
+            int kernel = setting.kernelOf(vat, world.kernelIds().size(), dice);
             homes.put("v" + vat, kernel);
             made.add(client.create(
                     "v" + vat,

@@ -35,7 +35,7 @@ final class Recorder {
     private final BitSet ofClients = new BitSet();
     private final Map<Ref, Ref> commonNames = new HashMap<>();
 
-    /** By kernel: the steps in the rows of its latest leader. That is all that is known of one that is then lost. */
+    /** By kernel: the steps in the rows of its latest leader. That is all that is known of one that is then lost or retired. */
     private final Map<Integer, BitSet> latest = new HashMap<>();
 
     private long numbers;
@@ -67,27 +67,38 @@ final class Recorder {
     Programs watch(int kernel, Programs programs, Rows rows, Supplier<Optional<Event>> trueTime) {
         BitSet own = stepsIn(rows);
         latest.put(kernel, own);
-        return delivery -> {
+        return programs.runningWith(delivery -> {
             Notes notes = new Notes(this, new ArrayList<>());
             Turn turn = ScopedValue.where(TURN, notes).call(() -> bugs.mishaps.run(programs, delivery));
             boolean hasBug = turn.outcome() instanceof Outcome.Failure failure
                     && failure.type().equals(Bugs.Bug.class.getSimpleName());
             if (!notes.events.isEmpty() && (hasBug || !(turn.outcome() instanceof Outcome.Failure))) {
                 trueTime.get().ifPresent(notes.events::add);
-                rows.insert(key(steps.size()), new byte[1]);
-                own.set(steps.size());
-                steps.add(new Step(delivery.vatName(), delivery.timeMillis(), notes.events));
+                Step step = new Step(delivery.vatName(), delivery.timeMillis(), notes.events);
+                delivery.whenSaved(() -> {
+                    rows.insert(key(steps.size()), new byte[1]);
+                    own.set(steps.size());
+                    steps.add(step);
+                });
             }
             // The runtime parks a step for any exception, but a call only if its object cannot be read.
             return hasBug && !delivery.isContinuation() ? Turn.parked((Outcome.Failure) turn.outcome()) : turn;
-        };
+        });
+    }
+
+    /** Runs a second cluster, and then forgets its leaders. The first one's may yet be retired. */
+    <T> T aside(Supplier<T> secondCluster) {
+        Map<Integer, BitSet> before = Map.copyOf(latest);
+        T result = secondCluster.get();
+        latest.putAll(before);
+        return result;
     }
 
     /** The steps that have committed, given the rows of every surviving kernel at rest. */
-    List<Step> history(List<Rows> kernels, List<Integer> abandoned) {
+    List<Step> history(List<Rows> kernels, List<Integer> gone) {
         BitSet committed = (BitSet) ofClients.clone();
         kernels.forEach(rows -> committed.or(stepsIn(rows)));
-        abandoned.forEach(kernel -> committed.or(latest.getOrDefault(kernel, new BitSet())));
+        gone.forEach(kernel -> committed.or(latest.getOrDefault(kernel, new BitSet())));
         return committed.stream()
                 .mapToObj(steps::get)
                 .map(new Renaming(commonNames)::apply)

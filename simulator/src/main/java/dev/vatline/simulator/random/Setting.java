@@ -88,7 +88,7 @@ public record Setting(
                     dice.nextBoolean() ? temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS) : temperament,
                     false);
         }
-        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(Chore.ABANDON));
+        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(Chore.ABANDON, Chore.GATHER));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -112,6 +112,17 @@ public record Setting(
                 usual.chores,
                 usual.temperament,
                 false);
+    }
+
+    /** As {@link #spread}, with longer programs whose vats are {@linkplain Chore#GATHER gathered}. */
+    public static Setting gathered(long seed) {
+        Setting usual = spread(seed);
+        SplittableRandom dice = new SplittableRandom(seed * 53);
+        Set<Chore> chores = EnumSet.of(Chore.GATHER);
+        chores.addAll(usual.chores);
+        chores.remove(Chore.CONVERT);
+        Temperament longer = usual.temperament.withPace(dice.nextInt(10, 25), dice.nextInt(20, 150));
+        return new Setting(seed, 3, 3, 3, dice.nextInt(4, 7), usual.clients, usual.faults, chores, longer, false);
     }
 
     /** This run, with its vats moving all the time. */
@@ -152,6 +163,17 @@ public record Setting(
         return dice.nextInt(4) == 0 ? SLOW_TURN_NANOS : QUICK_TURN_NANOS;
     }
 
+    Duration faultGap(SplittableRandom dice) {
+        return Duration.ofMillis(dice.nextInt(30, 400)).multipliedBy(chores.contains(Chore.GATHER) ? 5 : 1);
+    }
+
+    int kernelOf(int vat, int kernels, SplittableRandom dice) {
+        if (chores.contains(Chore.GATHER) && vat != 3) {
+            return vat % nodesPerRegion;
+        }
+        return kernels <= 3 ? vat % kernels : dice.nextInt(kernels);
+    }
+
     List<String> regionNames() {
         return REGIONS.subList(0, regions);
     }
@@ -168,13 +190,16 @@ public record Setting(
         if (replicas == 3
                 && regions == 3
                 && !chores.contains(Chore.ABANDON)
-                && (nodesPerRegion < 3 || dice.nextInt(4) == 0)) {
+                && (nodesPerRegion < 3 || chores.contains(Chore.GATHER) || dice.nextInt(4) == 0)) {
             plan.spreadReplicas();
         }
         if (isTimed) {
             plan.delays(TIMED_DELAY, TIMED_DELAY).instantDisks().kernelsPerNode(1);
         } else if (dice.nextInt(3) > 0) {
             plan.logTuning(LogTuning.TINY);
+        }
+        if (chores.contains(Chore.GATHER) && dice.nextBoolean()) {
+            plan.syncTimes(Duration.ofNanos(100_000), Duration.ofMillis(8));
         }
         if (hasSlowTurns()) {
             SplittableRandom times = new SplittableRandom(seed * 41);
@@ -184,6 +209,10 @@ public record Setting(
             plan.costs(Costs.TWO_CORES);
         }
         Tuning tuning = chores.contains(Chore.REBUILD) || chores.contains(Chore.ABANDON) ? HASTY : Tuning.DEFAULT;
+        if (chores.contains(Chore.ABANDON) && seed % 2 == 0) {
+            // Copies in escrow save most of the frames whose loss would strand others.
+            tuning = new Tuning(Settings.DEFAULT, 200, 1000, 32, false, 100);
+        }
         plan.tuning(!isTimed && seed % 3 == 1 ? tuning.with(Crowding.Threshold.TINY) : tuning);
         Settings usual = Settings.DEFAULT;
         return plan.settings(new Settings(

@@ -6,7 +6,10 @@ import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +27,7 @@ final class VatMover {
     private final SplittableRandom dice;
     private final int kernels;
     private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
+    private final Map<String, Set<Integer>> destinations = new HashMap<>();
     private boolean isFinishing;
 
     VatMover(World world, Client client, long seed) {
@@ -41,6 +45,11 @@ final class VatMover {
         }
     }
 
+    /** By vat: every kernel that it was asked to move to. */
+    Map<String, Set<Integer>> destinations() {
+        return destinations;
+    }
+
     void finish() {
         isFinishing = true;
         unfinished.forEach(world::await);
@@ -54,9 +63,13 @@ final class VatMover {
                 return;
             }
             int kernel = dice.nextInt(kernels);
+            destinations.computeIfAbsent(vat, _ -> new HashSet<>()).add(kernel);
             var _ = client.future(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)))
                     .whenComplete((entry, error) -> {
-                        if (error == null && entry.kernel() == kernel) {
+                        if (error == null
+                                && (entry.kernel() == kernel
+                                        || world.map().retirees().containsKey(kernel)
+                                        || world.map().isAbandoned(kernel))) {
                             moveSoon(vat, done);
                         } else if (error instanceof Failure failure && EXCUSES.contains(failure.type())) {
                             done.complete(null);

@@ -3,6 +3,8 @@ package dev.vatline.simulator.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.api.Blueprint;
+import dev.vatline.client.Client;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.admin.AdminClient;
 import dev.vatline.node.admin.AdminLine;
@@ -19,6 +21,8 @@ import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.SimulationFailure;
 import dev.vatline.simulator.World;
+import dev.vatline.simulator.bank.Account;
+import dev.vatline.simulator.bank.Ledger;
 import dev.vatline.simulator.network.Host;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -149,6 +153,60 @@ class CutTest {
         assertThat(ask.apply(Step.CUT)).isInstanceOf(AdminReply.Done.class);
         assertThat(ask.apply(Step.READ)).isInstanceOf(AdminReply.Refused.class);
         assertThat(ask.apply(Step.CONFIRM)).isEqualTo(new AdminReply.Refused("its leader has changed or stopped"));
+    }
+
+    /** A program outside sees each deposit in one kernel, and then makes the same in another, through another session. */
+    @Test
+    void aBackupHasNoActWithoutItsCauseOutside() {
+        World world = World.plan().regions("east").start();
+        Client hearing = sessionOn(world, 0);
+        Client acting = sessionOn(world, 1);
+        Account cause = account(hearing, "cause");
+        Account effect = account(acting, "effect");
+        relay(hearing, cause, effect);
+        AdminClient operator = world.operator("east");
+        world.network()
+                .setDelay(world.network().host("operator-0"), world.leaderOf(1).host(), Duration.ofMillis(200));
+
+        Restore backup = Backups.take(world, operator, folder, (_, _, _) -> {});
+
+        Client restored = World.plan().regions("east").restoring(backup).start().client("east");
+        assertThat(restored.await(restored.lookup("effect", Account.class).balance()))
+                .isPositive()
+                .isLessThanOrEqualTo(
+                        restored.await(restored.lookup("cause", Account.class).balance()));
+    }
+
+    @Test
+    void clientsGoOnIfTheBackupStopsInItsCut() {
+        World world = World.plan().regions("east").start();
+        Client client = sessionOn(world, 1);
+        Account account = account(client, "ann");
+        AdminLine line =
+                world.operator("east").open(Host.addressOf(world.leaderOf(1).name()));
+        Function<Step, AdminReply> ask = step -> world.await(line.ask(new AdminRequest.Copy(1, 7, step)));
+        assertThat(ask.apply(Step.PREPARE_HOLDING)).isInstanceOf(AdminReply.Done.class);
+        assertThat(ask.apply(Step.CUT)).isInstanceOf(AdminReply.Done.class);
+
+        assertThat(client.await(account.balance(), Duration.ofSeconds(4))).isZero();
+        assertThat(ask.apply(Step.CONFIRM)).isInstanceOf(AdminReply.Refused.class);
+    }
+
+    private static Client sessionOn(World world, int kernel) {
+        return world.clientProcess("on-" + kernel, "east", options -> options.onKernel(kernel))
+                .client();
+    }
+
+    private static Account account(Client client, String name) {
+        return client.await(client.create(
+                name, Account.class, Blueprint.of(Ledger.class, 0L).onKernel(client.kernel())));
+    }
+
+    private static void relay(Client hearing, Account cause, Account effect) {
+        var _ = hearing.future(cause.deposit(1)).thenRun(() -> {
+            var _ = effect.deposit(1);
+            relay(hearing, cause, effect);
+        });
     }
 
     /** With even delays, the request to cut would always outrun the packets of kernels that have cut. */

@@ -3,6 +3,7 @@ package dev.vatline.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.client.Client;
+import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
 import java.time.Duration;
@@ -41,6 +42,22 @@ class CloseTest {
 
         world.settle();
         assertThat(world.census().sessions()).isZero();
+    }
+
+    @Test
+    void aClientThatGivesUpOneKernelForAnotherLeavesNoSessionThere() {
+        SimulatedClient process = world.clientProcess("fickle", "east");
+        Client client = process.client();
+        world.runUntil(() -> world.census().sessions() == 1);
+        world.nodes().forEach(node -> world.network().freeze(node.host(), process.host()));
+        world.run(Duration.ofSeconds(40));
+        world.heal();
+
+        client.kernel();
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(world.census().sessions()).isOne();
+        assertThat(client.ended()).isNotDone();
     }
 
     /** A named client first opens another session, to ask where its own is. */

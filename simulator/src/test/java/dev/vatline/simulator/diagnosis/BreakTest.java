@@ -143,6 +143,23 @@ class BreakTest {
         assertThat(office.client.await(result)).isEqualTo(1);
     }
 
+    @Test
+    void anOrderThatIsRepeatedBecauseItsAnswerWasLostIsStillDone() {
+        Deferred<Long> own = office.client.newPromise();
+        Promise<Long> others = office.carol.echo(own.promise());
+        office.pause();
+        long place = name(own.promise());
+        AdminRequest order = new AdminRequest.Break(0, new Breakage(Space.PLACES, place, 0, place, "enough"));
+        assertThat(office.ask(order)).isEqualTo(new AdminReply.Done());
+        office.world.losePower();
+        office.world.heal();
+
+        assertThat(office.ask(order)).isEqualTo(new AdminReply.Done());
+        assertBroken(others, Failure.Certainty.UNKNOWN);
+        assertThat(office.ask(new AdminRequest.Break(0, new Breakage(Space.PLACES, place, 0, place, "another"))))
+                .isInstanceOf(AdminReply.Refused.class);
+    }
+
     /** The answer comes at every moment of the operator's work, and the deciding kernel sometimes restarts. */
     @Test
     void aRaceWithTheAnswerHasOneWinner() {

@@ -206,6 +206,25 @@ class IgnoredResultsTest {
         assertThat(listed())
                 .extracting(Incident::message, Incident::canRetry)
                 .containsExactlyInAnyOrder(tuple("1", false), tuple("2", false), tuple("3", false));
+        assertThat(listed())
+                .filteredOn(incident -> incident.origin().endsWith("(its caller ended, and may have seen this)"))
+                .extracting(Incident::message)
+                .containsExactly("1");
+    }
+
+    @Test
+    void soIsWhatAClientMayHaveSeenBeforeItsSessionExpired() {
+        SimulatedClient unnamed = world.clientProcess("unnamed", "east");
+        Till till = unnamed.client().lookup("far", Till.class);
+        Promise<Long> failed = till.take(1, Path.DIRECT, till);
+        world.runUntil(failed::isSettled);
+        unnamed.crash();
+        world.run(Duration.ofMinutes(11));
+
+        assertThat(listed()).singleElement().satisfies(incident -> {
+            assertThat(incident.origin()).endsWith("(its caller ended, and may have seen this)");
+            assertThat(incident.canRetry()).isFalse();
+        });
     }
 
     @Test

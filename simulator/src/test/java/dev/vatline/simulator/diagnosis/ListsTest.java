@@ -222,6 +222,7 @@ class ListsTest {
 
     private Cycles cycles() {
         office.pause();
-        return Cycles.find(office.probe(), 10);
+        return Cycles.find(
+                office.probe(), new Cycles.Search(office.world.random().nextLong(), 1 << 20), 10);
     }
 }

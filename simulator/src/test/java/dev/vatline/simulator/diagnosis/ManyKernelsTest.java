@@ -42,7 +42,9 @@ class ManyKernelsTest {
         assertThat(timed("vats", probe -> VatSizes.list(probe, "", VatSizes.Order.SIZE, 20, VatSizes.Counting.COUNTERS))
                         .count())
                 .isEqualTo(3);
-        assertThat(timed("cycles", probe -> Cycles.find(probe, 1)).cycles()).isEmpty();
+        assertThat(timed("cycles", probe -> Cycles.find(probe, new Cycles.Search(1, 1 << 24), 1))
+                        .cycles())
+                .isEmpty();
     }
 
     private <T> T timed(String name, Function<Probe, T> question) {

@@ -3,7 +3,7 @@ package dev.vatline.simulator.fuzz;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
-import dev.vatline.log.raft.Entry;
+import dev.vatline.log.raft.LogEntry;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.log.store.Batch;
 import dev.vatline.node.admin.AdminReply;
@@ -37,7 +37,7 @@ record Decoders(List<Consumer<byte[]>> decoders) implements Target {
         return new Decoders(List.of(
                 Packets::decode,
                 bytes -> Batch.read(List.of(bytes)),
-                bytes -> Decoder.whole(bytes, in -> Entry.decode(1, in))));
+                bytes -> Decoder.whole(bytes, in -> LogEntry.decode(1, in))));
     }
 
     /** The recorded packets that each decoder takes. */

@@ -86,7 +86,7 @@ final class KernelTarget implements Target {
     }
 
     private Kernel open(Rows rows, long laterMillis) {
-        Kernel kernel = Kernel.open(0, rows, runtime.programs(0, Recording.SETTINGS), Recording.SETTINGS);
+        Kernel kernel = Kernel.open(0, rows, runtime.programs(Recording.SETTINGS), Recording.SETTINGS);
         kernel.setTime(recording.wallMillis() + laterMillis, laterMillis);
         return kernel;
     }

@@ -12,6 +12,7 @@ import dev.vatline.log.LogTuning;
 import dev.vatline.log.raft.Message;
 import dev.vatline.log.raft.Packets;
 import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.ahead.Briefing;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.Releases;
 import dev.vatline.platform.wire.FromNode;
@@ -151,9 +152,12 @@ final class Recording {
             case PeerMessage.Replication inner -> {
                 keep(inner.packet());
                 if (Packets.decode(inner.packet()) instanceof Message.Release release) {
-                    release.packets()
-                            .forEach(each -> recordBetweenNodes(
-                                    Releases.Addressed.decode(each).link()));
+                    for (byte[] briefing : release.packets()) {
+                        if (Briefing.decode(briefing) instanceof Briefing.Delegated delegated) {
+                            recordBetweenNodes(Releases.Addressed.decode(delegated.packet())
+                                    .link());
+                        }
+                    }
                 }
             }
             case PeerMessage.CharterCopy inner -> keep(inner.charter());

@@ -6,7 +6,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.api.Resolver;
 import dev.vatline.base.Names;
 import dev.vatline.simulator.bank.Account;
-import dev.vatline.values.Handle;
+import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import dev.vatline.values.Scope;
 import dev.vatline.values.ValueException;
@@ -63,7 +63,7 @@ final class ValueTarget implements Target, Scope {
             Resolver<Long> resolver,
             Object anything) {}
 
-    private record Name(long name, Scope scope) implements Handle {}
+    private record Name(long name, Scope scope) implements NameHandle {}
 
     private static final RecordComponent[] PARTS = Everything.class.getRecordComponents();
     private static final long[] REFERENCES = {
@@ -123,22 +123,22 @@ final class ValueTarget implements Target, Scope {
     }
 
     @Override
-    public Handle handle(long name) {
+    public NameHandle handle(long name) {
         return new Name(name, this);
     }
 
     @Override
-    public long mention(Handle handle) {
+    public long mention(NameHandle handle) {
         return handle.name();
     }
 
     @Override
-    public Handle broken(Outcome.Failure failure) {
+    public NameHandle broken(Outcome.Failure failure) {
         return handle(REFERENCES[1]);
     }
 
     @Override
-    public Outcome outcome(Handle promise) {
+    public Outcome outcome(NameHandle promise) {
         return null;
     }
 
@@ -153,22 +153,22 @@ final class ValueTarget implements Target, Scope {
     }
 
     @Override
-    public Handle call(Handle target, Value message) {
+    public NameHandle call(NameHandle target, Value message) {
         throw new AssertionError("reading a value made a call");
     }
 
     @Override
-    public void tell(Handle target, Value message) {
+    public void tell(NameHandle target, Value message) {
         throw new AssertionError("reading a value sent a message");
     }
 
     @Override
-    public void resolve(Handle resolver, Outcome outcome) {
+    public void resolve(NameHandle resolver, Outcome outcome) {
         throw new AssertionError("reading a value resolved a promise");
     }
 
     @Override
-    public Handle export(Remote object) {
+    public NameHandle export(Remote object) {
         throw new AssertionError("reading a value made an object");
     }
 }

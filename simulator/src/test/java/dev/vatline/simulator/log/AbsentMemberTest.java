@@ -40,6 +40,23 @@ final class AbsentMemberTest {
         group.checkEveryReplica();
     }
 
+    /** The leader shares its vote with a newcomer, and then the plan changes so that none of the voters is wanted. */
+    @Test
+    void aLeaderThatIsBeingReplacedHandsOverEvenToAVoterThatMustLeaveToo() {
+        Group moving = new Group(1, 3, 7, LogTuning.TINY);
+        moving.machines.forEach(Machine::start);
+        moving.commit(5);
+        Machine leader = moving.machine(0);
+        assertThat(moving.leader()).isSameAs(leader);
+        moving.want(List.of(1, 2, 3));
+        moving.await("the shared vote", () -> leader.status().voters().size() == 4);
+
+        moving.want(List.of(4, 5, 6));
+
+        moving.awaitHealth();
+        assertThat(moving.machine(4).status().voters()).containsExactlyInAnyOrder(4, 5, 6);
+    }
+
     @Test
     void besideADeadMemberAnOldOrEmptyDiskIsStillCaught() {
         SimulatedDisk.Image beforeTheDeath = second.disk.copy();

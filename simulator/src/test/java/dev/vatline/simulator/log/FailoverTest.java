@@ -128,6 +128,22 @@ final class FailoverTest {
     }
 
     @Test
+    void aLeaderThatStandsAgainLeadsTheNextTermAtOnce() {
+        Group group = Group.started(8, 3, LogTuning.TINY);
+        group.commit(20);
+        Machine leader = group.leader();
+        int term = leader.replica.term();
+
+        group.followers().forEach(follower -> follower.replica.standAgain());
+        leader.replica.standAgain();
+
+        assertThat(group.commit(1)).isLessThan(50);
+        assertThat(group.leader()).isEqualTo(leader);
+        assertThat(leader.replica.term()).isEqualTo(term + 1);
+        group.checkEveryReplica();
+    }
+
+    @Test
     void losingTheFollowerThatCommitsCountOnCostsOnlyMilliseconds() {
         for (int follower = 1; follower <= 2; follower++) {
             Group group = Group.started(follower, 3, LogTuning.DEFAULT);

@@ -130,6 +130,32 @@ final class GateTest {
         group.checkEveryReplica();
     }
 
+    @Test
+    void anOldDiskDoesNotTrustAMemberThatLeftAndIsReturningEmpty() {
+        moveAwayFromSecondAndBack();
+        List.of(first, third).forEach(machine -> machine.replica.setLeaving(List.of(3)));
+        awaitHeir(first);
+    }
+
+    @Test
+    void norDoesItWhileItsMapIsTooOldToNameTheLeavingMember() {
+        moveAwayFromSecondAndBack();
+        first.replica.setMapVersion(0);
+        group.run(10_000);
+        assertThat(group.leader()).isNull();
+        first.replica.setLeaving(List.of(3));
+        first.readMap();
+        awaitHeir(first);
+    }
+
+    /** The third has not restarted, so it passes no gate, and needs only the empty one's vote. */
+    @Test
+    void norDoesThatMemberTrustTheOldDisk() {
+        moveAwayFromSecondAndBack();
+        group.blocked.add(List.of(first.id, third.id));
+        awaitHeir(second);
+    }
+
     /** Only the leader had recorded that the change committed, and the member that it took out never returns. */
     @Test
     void aDiskLostJustAfterAChangeDoesNotWaitForAMemberThatWasRemoved() {
@@ -217,6 +243,30 @@ final class GateTest {
                 .isPositive();
     }
 
+    /** The other two cannot hear each other, so only the first has joined when its log is damaged. */
+    @Test
+    void norDoesDamageToTheOnlyFounderThatHasJoined() {
+        int noticed = 0;
+        for (int seed = 0; seed < 20; seed++) {
+            Group young = new Group(seed, 3, 3, LogTuning.TINY);
+            young.blocked.addAll(List.of(List.of(1, 2), List.of(2, 1)));
+            young.machines.forEach(Machine::start);
+            young.run(1000);
+            Machine victim = young.machine(0);
+            victim.losePower();
+            victim.disk.corrupt();
+            victim.start();
+            young.run(1000);
+            noticed += victim.status().problem().contains("log") ? 1 : 0;
+            young.blocked.clear();
+            young.awaitHealth();
+            young.checkEveryReplica();
+        }
+        assertThat(noticed)
+                .as("runs whose damage was not taken for a torn write")
+                .isPositive();
+    }
+
     @Test
     void anOverrideStartsANewGroupWithoutAFounderThatIsGone() {
         Group young = foundedWithoutThirdJoining(1);
@@ -251,6 +301,33 @@ final class GateTest {
         assertThat(young.machine(0).status().problem()).contains("first election waits for members [2]");
         assertThat(young.machine(1).status().problem()).contains("first election waits for members [2]");
         return young;
+    }
+
+    /** The first's disk is the only one that is lost. The second deleted its copy because its move had ended. */
+    private void moveAwayFromSecondAndBack() {
+        Machine heir = group.machine(3);
+        heir.start();
+        SimulatedDisk.Image old = first.disk.copy();
+        group.isolate(third.id);
+        group.want(List.of(first.id, third.id, heir.id));
+        group.await("the move", () -> Set.copyOf(first.status().voters()).equals(Set.copyOf(group.wanted)));
+        second.destroy();
+        group.commit(5);
+        List.of(first, heir).forEach(Machine::kill);
+        first.disk.restore(old);
+        group.blocked.clear();
+        group.want(group.founders);
+        List.of(first, second).forEach(Machine::start);
+        second.replica.setLeaving(List.of(heir.id));
+    }
+
+    private void awaitHeir(Machine waiter) {
+        group.run(10_000);
+        assertThat(group.leader()).isNull();
+        assertThat(waiter.status().awaited()).containsExactly(3);
+        group.machine(3).start();
+        group.blocked.clear();
+        group.checkEveryReplica();
     }
 
     private void commitWithoutThird() {

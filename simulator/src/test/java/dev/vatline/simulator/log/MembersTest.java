@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replicas that join, leave and fall behind. */
 final class MembersTest {
@@ -23,6 +25,29 @@ final class MembersTest {
         group.machine(3).start();
         commitUntilHealthy(group, 20);
         group.checkEveryReplica();
+    }
+
+    @Test
+    void aMemberGetsItsVoteBackUnderLoadWhenEveryDiskIsSlow() {
+        Group group = Group.started(1, 3, LogTuning.DEFAULT);
+        Machine absent = group.followers().getFirst();
+        group.isolate(absent.id);
+        group.await("two voters", () -> group.leader().status().voters().size() == 2);
+        group.machines.forEach(machine -> machine.disk.setSyncNanos(600_000_000, 800_000_000));
+        writeUntil(group, () -> group.ledger.released() > 50);
+
+        group.blocked.clear();
+        writeUntil(group, group::isHealthy);
+    }
+
+    @Test
+    void followersThatHoldUpEveryCommitHaveNotCaughtUp() {
+        Group group = Group.started(1, 3, LogTuning.DEFAULT);
+        group.commit(10);
+        group.followers().forEach(machine -> machine.disk.setSyncNanos(5_000_000_000L, 5_000_000_000L));
+        group.leader().write();
+        group.run(1200);
+        assertThat(group.leader().status().followers()).hasSize(2).noneMatch(ReplicaStatus.Follower::isCaughtUp);
     }
 
     @Test
@@ -64,6 +89,29 @@ final class MembersTest {
 
         group.blocked.clear();
         group.commit(10);
+    }
+
+    /** The leader is in the east. Its own replica moves, or the one in the west, or both. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "0, 4", "3, 4"})
+    void anyRegionMayBeLostAtAnyMomentOfAMove(int east, int west) {
+        for (int millis = 0; millis < 1000; millis += 50) {
+            for (String lost : List.of("east", "west", "south")) {
+                Group group = Group.started(millis, 3, LogTuning.TINY);
+                group.regions = List.of("east", "west", "south", "east", "west");
+                group.machine(3).start();
+                group.machine(4).start();
+                group.want(List.of(east, west, 2));
+                group.run(millis);
+                group.commit(1);
+
+                group.machines.stream()
+                        .filter(machine -> group.regions.get(machine.id).equals(lost))
+                        .forEach(Machine::destroy);
+
+                assertThat(group.commit(5)).isLessThan(3000);
+            }
+        }
     }
 
     @Test
@@ -224,6 +272,15 @@ final class MembersTest {
 
         group.want(List.of(1, 2, 3));
         group.awaitHealth();
+    }
+
+    /** Does not wait for one batch to commit before it writes the next. */
+    private static void writeUntil(Group group, BooleanSupplier isDone) {
+        for (int writes = 0; !isDone.getAsBoolean(); writes++) {
+            assertThat(writes).as("writes while waiting for\n%s", group).isLessThan(1200);
+            group.machines.forEach(Machine::write);
+            group.run(50);
+        }
     }
 
     private static void commitUntilHealthy(Group group, long longestPauseMillis) {

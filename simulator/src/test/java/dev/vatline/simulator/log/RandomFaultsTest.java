@@ -40,12 +40,17 @@ final class RandomFaultsTest {
 
     @Test
     void aCommitOnTwoOfFourVotersWouldBeFound() throws ReflectiveOperationException {
-        assertThat(firstSymptom(OldFaults.commitsOnTwoOfFour())).containsAnyOf("a commit is lost", "keeps batch");
+        assertThat(firstSymptom(OldFaults.commitsOnTwoOfFour(), LongStream.range(0, 1000)))
+                .containsAnyOf("a commit is lost", "keeps batch", "is on the branch of");
     }
 
     @Test
     void aRestartThatWaitsForADeadMemberWouldBeFound() throws ReflectiveOperationException {
-        assertThat(firstSymptom(OldFaults.waitsForTheDead())).contains("beside the dead member");
+        // In some seeds the restarted member is no longer wanted, and it is the next commit that never comes.
+        assertThat(LongStream.range(0, 1000)
+                        .mapToObj(OldFaults.waitsForTheDead().copyOf(StormSymptom.class))
+                        .anyMatch(symptom -> symptom.contains("beside the dead member")))
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -60,10 +65,6 @@ final class RandomFaultsTest {
     @Test
     void aSeedRepeatsExactly() {
         assertThat(new Storm(11).run()).isEqualTo(new Storm(11).run());
-    }
-
-    private static String firstSymptom(Ablation fault) throws ReflectiveOperationException {
-        return firstSymptom(fault, LongStream.range(0, 1000));
     }
 
     private static String firstSymptom(Ablation fault, LongStream seeds) throws ReflectiveOperationException {

@@ -10,9 +10,13 @@ import dev.vatline.api.Failure;
 import dev.vatline.api.Failure.Certainty;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
 import dev.vatline.base.Names;
 import dev.vatline.client.Client;
+import dev.vatline.kernel.Census;
+import dev.vatline.kernel.Settings;
 import dev.vatline.kernel.examine.Query;
+import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Salvage;
@@ -29,26 +33,30 @@ import dev.vatline.simulator.network.Host;
 import dev.vatline.simulator.node.Traffic.Tally;
 import dev.vatline.simulator.programs.ShopJars;
 import dev.vatline.simulator.programs.Till;
+import dev.vatline.values.Packed;
 import dev.vatline.values.directory.FrontDesk.Intent;
 import dev.vatline.values.directory.Move;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AbandonTest {
     private static final Blueprint SHOP = Blueprint.of("Shop").fromProgram("shop");
 
-    private final World world = World.plan().start();
-    private final Client client = world.client("east");
-    private final Operator operator = new Operator(world, "east");
-    private final SimulatedSalvage tools = new SimulatedSalvage(world, "east");
+    private World world = World.plan().start();
+    private Client client = world.client("east");
+    private Operator operator = new Operator(world, "east");
+    private SimulatedSalvage tools = new SimulatedSalvage(world, "east");
 
     interface Giver extends Remote {
         /** Counts one, and then passes the tally on. */
@@ -80,6 +88,64 @@ class AbandonTest {
         @Override
         public Promise<Long> count(long number) {
             return kept.getFirst().count(number);
+        }
+    }
+
+    interface Passer extends Remote {
+        void promise(List<Passer> to);
+
+        void keep(Tally tally);
+
+        void resolveThrough(Passer maker, Tally tally);
+
+        void resolve(Tally tally);
+
+        Promise<Long> countKept(long number);
+
+        Promise<Long> passKept(Passer to);
+
+        Promise<Long> count(Tally tally, long number);
+    }
+
+    static final class Party extends Durable<Void> implements Passer {
+        private final List<Resolver<Tally>> resolvers = new ArrayList<>();
+        private final List<Tally> kept = new ArrayList<>();
+
+        @Override
+        public void promise(List<Passer> to) {
+            Deferred<Tally> made = newPromise();
+            resolvers.add(made.resolver());
+            to.forEach(other -> other.keep(made.promise().as(Tally.class)));
+        }
+
+        @Override
+        public void keep(Tally tally) {
+            kept.add(tally);
+        }
+
+        @Override
+        public void resolveThrough(Passer maker, Tally tally) {
+            maker.resolve(tally);
+        }
+
+        @Override
+        public void resolve(Tally tally) {
+            resolvers.removeFirst().resolve(tally);
+        }
+
+        @Override
+        public Promise<Long> countKept(long number) {
+            return kept.getFirst().count(number);
+        }
+
+        @Override
+        public Promise<Long> passKept(Passer to) {
+            return to.count(kept.getFirst(), 2);
+        }
+
+        @Override
+        public Promise<Long> count(Tally tally, long number) {
+            return tally.count(number);
         }
     }
 
@@ -154,6 +220,11 @@ class AbandonTest {
         move("carol", 3);
         assertThat(client.await(carol.count())).isEqualTo(1);
         world.run(Duration.ofSeconds(5));
+        // A new leader has not heard of the move, so Carol's own reference leads to her old kernel.
+        SimulatedNode home = world.leaderOf(3);
+        home.crash();
+        home.restart();
+        world.settle();
         world.isolate("south");
         carol.callAndLetGo();
 
@@ -203,6 +274,7 @@ class AbandonTest {
 
     @Test
     void aCallThatFollowsALostOneIsRejectedUntilItsReferenceIsRenewed() {
+        startWithoutEscrow();
         Tally tally = client.await(Traffic.create(client, "tally", 3));
         Keeper bob = client.await(
                 client.create("bob", Keeper.class, Blueprint.of(Bob.class).onKernel(0)));
@@ -226,6 +298,27 @@ class AbandonTest {
         tools.start().run(true);
         assertThat(client.await(bob.count(1))).as("the lost call never ran").isEqualTo(1);
         world.assertTablesEmpty();
+    }
+
+    /** Dave has heard that the promise is the tally. Bob's call on it is lost, and he then passes it to Dave. */
+    @Test
+    void aPromiseThatBrokeForItsGiverIsBrokenForARecipientWhoKnowsItsValue() {
+        startWithoutEscrow();
+        Tally tally = client.await(Traffic.create(client, "tally", 3));
+        Passer bob = passer("bob", 0);
+        Passer dave = passer("dave", 4);
+        Passer ann = passer("ann", 6);
+        ann.promise(List.of(bob, dave));
+        world.settle();
+        world.network().partition(hosts("south"), hosts("east"));
+        dave.resolveThrough(ann, tally);
+        world.run(Duration.ofMillis(400));
+        world.isolate("south");
+        var _ = bob.countKept(1);
+        abandon("south");
+
+        assertThat(failure(bob.passKept(dave)).type()).isEqualTo("Abandoned");
+        assertThat(client.await(dave.countKept(1))).as("his own is unharmed").isEqualTo(1);
     }
 
     @Test
@@ -290,6 +383,63 @@ class AbandonTest {
                 .isEqualTo(6));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatLostKernelsMayHaveKeptKeysForIsRefusedUntilTheyExpireOrAreForgotten(boolean forgets) {
+        World small = World.plan()
+                .nodesPerRegion(1)
+                .replicas(1)
+                .settings(new Settings(32_768, 100, 900, 600_000, 600_000, 60_000))
+                .start();
+        Client caller = small.client("east");
+        caller.await(caller.create(
+                "bob", Holder.class, Blueprint.of(Dave.class, (Object) null).onKernel(0)));
+        List<String> keys =
+                IntStream.range(0, 12).mapToObj(number -> "key-" + number).toList();
+        assertThat(keys).allMatch(key -> callOnce(small, caller, key).isEmpty());
+        assertThat(keys).allMatch(name -> claim(small, "south", name).isEmpty());
+        small.nodesIn("south").forEach(SimulatedNode::destroy);
+        small.run(Duration.ofSeconds(12));
+        SimulatedSalvage salvage = new SimulatedSalvage(small, "east");
+        assertThat(salvage.abandon("south")).isEqualTo(new AdminReply.Done());
+        salvage.start().run(false);
+
+        assertThat(keys.stream().map(key -> callOnce(small, caller, key))).containsOnly("", "KeyLost");
+        assertThat(keys.stream().map(name -> claim(small, "east", name))).containsOnly("KeyLost");
+        Census before = small.kernel(0).census();
+        Client named = small.clientProcess("named", "east", options -> options.named(keys.getFirst()))
+                .client();
+        Promise<?> refused = named.list("", "", 1);
+        assertThat(failureType(small, refused)).isEqualTo("KeyLost");
+        small.run(Duration.ofSeconds(2));
+        assertThat(small.kernel(0).census())
+                .extracting(Census::sessions, Census::failures)
+                .containsExactly(before.sessions(), before.failures());
+
+        if (forgets) {
+            caller.await(caller.frontDesk().forgetLostKeys());
+        } else {
+            small.run(Duration.ofSeconds(60));
+        }
+        assertThat(keys).allMatch(key -> callOnce(small, caller, key).isEmpty());
+        assertThat(keys).allMatch(name -> claim(small, "east", name).isEmpty());
+    }
+
+    private static String callOnce(World in, Client caller, String key) {
+        // The message is ["held"].
+        Packed message = new Packed(HexFormat.of().parseHex("816468656c64"), List.of());
+        return failureType(in, caller.frontDesk().callOnce(key, "same", "bob", List.of(message)));
+    }
+
+    private static String claim(World in, String region, String name) {
+        return failureType(in, in.client(region).frontDesk().claimSession(name));
+    }
+
+    private static String failureType(World in, Promise<?> result) {
+        in.runUntil(result::isSettled);
+        return result.failure().map(Failure::type).orElse("");
+    }
+
     @Test
     void theRegionIsFoundedAfreshAndTheMapSpansItAgain() {
         world.nodesIn("south").forEach(SimulatedNode::destroy);
@@ -344,10 +494,25 @@ class AbandonTest {
                 .contains("these are down too: [7, 8]");
     }
 
+    /** A copy in escrow would save the frame that a test means to lose. */
+    private void startWithoutEscrow() {
+        world = World.plan()
+                .tuning(new Tuning(Settings.DEFAULT, 3_000, 60_000, 32, false, 10_000))
+                .start();
+        client = world.client("east");
+        operator = new Operator(world, "east");
+        tools = new SimulatedSalvage(world, "east");
+    }
+
     private Salvage.Report abandon(String region) {
         world.run(Duration.ofSeconds(12));
         assertThat(tools.abandon(region)).isEqualTo(new AdminReply.Done());
         return tools.start().run(false);
+    }
+
+    private Passer passer(String name, int kernel) {
+        return client.await(
+                client.create(name, Passer.class, Blueprint.of(Party.class).onKernel(kernel)));
     }
 
     private void move(String vat, int kernel) {

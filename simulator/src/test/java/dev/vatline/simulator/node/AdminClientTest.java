@@ -52,7 +52,8 @@ class AdminClientTest {
         assertThat(new Health(reports).isServing()).isTrue();
 
         loseTwoNodesFor(Duration.ofSeconds(7));
-        assertThat(Cycles.find(probe, 1).cycles()).isEmpty();
+        assertThat(Cycles.find(probe, new Cycles.Search(1, 1 << 20), 1).cycles())
+                .isEmpty();
         assertThat(probe.silentKernels()).isEmpty();
     }
 

@@ -43,6 +43,11 @@ class KeeperTest implements MapLeader.Outlet {
         }
 
         @Override
+        public void confirmMembers(List<Integer> voters, Runnable then) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public boolean isSpread() {
             return false;
         }
@@ -55,6 +60,11 @@ class KeeperTest implements MapLeader.Outlet {
         @Override
         public void delegate(int releaser, byte[] packet, Runnable fallback) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long slowestSyncMillis() {
+            return 0;
         }
 
         @Override

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.vatline.client.Client;
 import dev.vatline.kernel.Settings;
 import dev.vatline.log.LogTuning;
+import dev.vatline.log.ReplicaStatus;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.Health;
+import dev.vatline.node.admin.ReplicaReport;
 import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Placement;
 import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
 import dev.vatline.simulator.Fault;
 import dev.vatline.simulator.Plan;
 import dev.vatline.simulator.SimulatedNode;
@@ -19,6 +23,8 @@ import dev.vatline.simulator.network.Host;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -148,6 +154,36 @@ class MembershipTest {
         traffic.finish();
     }
 
+    /** A kernel whose leader may not serve it yet commits nothing, and its replicas still move. */
+    @Test
+    void onceTheMapHasEndedAMoveNoRestartNeedsTheFormerMembers() {
+        world = World.plan().regions("east", "west", "south").start();
+        operator = new Operator(world, "east");
+        ClusterMap before = operator.awaitHealthy();
+        world.run(Duration.ofSeconds(2));
+        world.losePower();
+        for (SimulatedNode node : world.nodes()) {
+            before.kernels()
+                    .forEach(seat -> node.disk().storage().save("lost-history-" + seat.kernel(), new byte[] {'!'}));
+            node.restart();
+        }
+        operator.amend(new Amendment.Place(Placement.SPREAD));
+        Supplier<Stream<Seat>> moved = () -> world.nodes().getFirst().charter().map().kernels().stream()
+                .filter(seat -> seat.leaving().isEmpty() && !seat.equals(before.kernel(seat.kernel())));
+        world.runUntil(() -> moved.get().findAny().isPresent());
+        Seat seat = moved.get().findFirst().orElseThrow();
+        assertThat(reportsOf(seat)).noneMatch(ReplicaReport::isServing);
+
+        world.losePower();
+        world.heal();
+        before.kernel(seat.kernel()).replicas().stream()
+                .filter(former -> !seat.replicas().contains(former))
+                .forEach(former -> world.nodes().get(former).destroy());
+
+        world.run(Duration.ofSeconds(2));
+        assertThat(reportsOf(seat)).anyMatch(replica -> replica.role() == ReplicaStatus.Role.LEADER);
+    }
+
     @Test
     void changesOfMembershipSurviveFaults() {
         for (int seed = 0; seed < SEEDS; seed++) {
@@ -176,6 +212,12 @@ class MembershipTest {
         world = plan.logTuning(LogTuning.TINY).start();
         operator = new Operator(world, "east");
         traffic = new Traffic(world);
+    }
+
+    private Stream<ReplicaReport> reportsOf(Seat seat) {
+        return world.nodes().stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.group() == seat.kernel());
     }
 
     private void add(String name, String region) {

@@ -41,7 +41,7 @@ class PeerGuardTest {
                 "versions differ");
         assertRefused("stranger", hello("east-0"), "not in the cluster's map");
         assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
-        assertRefused("west-0", new PeerMessage.CheckIn(LoadReport.NONE), "not a hello");
+        assertRefused("west-0", new PeerMessage.CheckIn(LoadReport.NONE, List.of()), "not a hello");
     }
 
     @Test

@@ -13,8 +13,8 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.admin.NodeReport;
 import dev.vatline.node.telemetry.Recorder;
-import dev.vatline.node.telemetry.Span;
 import dev.vatline.node.telemetry.TraceId;
+import dev.vatline.node.telemetry.TraceSpan;
 import dev.vatline.node.telemetry.Tracer;
 import dev.vatline.node.telemetry.Vitals;
 import dev.vatline.simulator.SimulatedNode;
@@ -106,9 +106,9 @@ class TracingTest {
         client.await(client.traced(
                 SAMPLED, () -> client.together(() -> west.next().next().count())));
 
-        List<Span> spans = spans();
-        assertThat(spans).extracting(Span::method).containsExactly("request", "next", "next", "count");
-        assertThat(spans).extracting(Span::kernel).containsExactly(client.kernel(), 3, 6, 3);
+        List<TraceSpan> spans = spans();
+        assertThat(spans).extracting(TraceSpan::method).containsExactly("request", "next", "next", "count");
+        assertThat(spans).extracting(TraceSpan::kernel).containsExactly(client.kernel(), 3, 6, 3);
         assertThat(parents(spans))
                 .containsExactly(
                         CALLER_SPAN,
@@ -121,8 +121,9 @@ class TracingTest {
     void aPipelinedCallNamesTheResultThatItWaitedFor() {
         client.await(client.traced(SAMPLED, () -> west.next().next().count()));
 
-        List<Span> calls =
-                spans().stream().filter(span -> span.kind() == Span.Kind.CALL).toList();
+        List<TraceSpan> calls = spans().stream()
+                .filter(span -> span.kind() == TraceSpan.Kind.CALL)
+                .toList();
         assertThat(calls.get(1).via()).contains(calls.get(0).result());
         assertThat(calls.get(2).via()).contains(calls.get(1).result());
     }
@@ -135,9 +136,9 @@ class TracingTest {
         world.leaderOf(3).losePower();
         client.await(result);
 
-        List<Span> spans = spans();
-        assertThat(spans).extracting(Span::method).containsExactly("request", "count", "heard", "count");
-        assertThat(spans.get(2).kind()).isEqualTo(Span.Kind.CONTINUATION);
+        List<TraceSpan> spans = spans();
+        assertThat(spans).extracting(TraceSpan::method).containsExactly("request", "count", "heard", "count");
+        assertThat(spans.get(2).kind()).isEqualTo(TraceSpan.Kind.CONTINUATION);
         assertThat(spans.get(2).parent())
                 .isEqualTo(spans.get(1).parent())
                 .isNotIn(CALLER_SPAN, spans.get(0).id());
@@ -155,11 +156,11 @@ class TracingTest {
         followers.forEach(SimulatedNode::pause);
         Promise<Integer> result = client.traced(SAMPLED, west::askNext);
         world.runUntil(() -> world.kernel(3).census().continuations() > continuations);
-        assertThat(spans()).extracting(Span::method).containsExactly("request");
+        assertThat(spans()).extracting(TraceSpan::method).containsExactly("request");
 
         followers.forEach(SimulatedNode::resume);
         client.await(result);
-        assertThat(spans()).extracting(Span::method).endsWith("count", "heard", "count");
+        assertThat(spans()).extracting(TraceSpan::method).endsWith("count", "heard", "count");
     }
 
     @Test
@@ -211,7 +212,7 @@ class TracingTest {
         }
 
         var requests = (AdminReply.Spans) operator.ask(new AdminRequest.ListTraces());
-        assertThat(requests.spans()).extracting(Span::trace).hasSize(10).doesNotHaveDuplicates();
+        assertThat(requests.spans()).extracting(TraceSpan::trace).hasSize(10).doesNotHaveDuplicates();
         assertThat(parents(requests.spans())).containsOnly(0L);
     }
 
@@ -228,7 +229,7 @@ class TracingTest {
                 client.create(name, Hop.class, Blueprint.of(SavedHop.class).onKernel(kernel)));
     }
 
-    private List<Span> spans() {
+    private List<TraceSpan> spans() {
         return ((AdminReply.Spans) operator.ask(new AdminRequest.ReadTrace(TRACE))).spans();
     }
 
@@ -239,7 +240,7 @@ class TracingTest {
                 .orElseThrow();
     }
 
-    private static List<Long> parents(List<Span> spans) {
-        return spans.stream().map(Span::parent).toList();
+    private static List<Long> parents(List<TraceSpan> spans) {
+        return spans.stream().map(TraceSpan::parent).toList();
     }
 }

@@ -55,7 +55,7 @@ class BacklogTest {
             }
         }
 
-        assertThat(works.world.kernel(1).census().heldFrames()).isBetween(2_000L, 3_500L);
+        assertThat(works.world.kernel(1).census().heldFrames()).isBetween(700L, 1_750L);
         turn = Duration.ZERO;
 
         works.assertDrained();

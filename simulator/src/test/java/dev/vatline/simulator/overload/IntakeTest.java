@@ -20,8 +20,6 @@ import org.junit.jupiter.api.Test;
 
 /** Many clients each send one large request at the same moment, so holding a client back afterwards would be too late. */
 class IntakeTest {
-    private static final int CLIENTS = 24;
-
     interface Dock extends Remote {
         Promise<Integer> unload(byte[] cargo);
     }
@@ -37,6 +35,19 @@ class IntakeTest {
 
     /** Gives whether they took the room that links and small requests need. */
     public static final class Run implements LongFunction<Boolean> {
+        private final int count;
+        private final int sizeBytes;
+
+        /** So many that their first parts alone would. */
+        public Run() {
+            this(384, 160 << 10);
+        }
+
+        Run(int count, int sizeBytes) {
+            this.count = count;
+            this.sizeBytes = sizeBytes;
+        }
+
         @Override
         public Boolean apply(long seed) {
             Duration sync = Duration.ofMillis(100);
@@ -51,12 +62,12 @@ class IntakeTest {
             Client maker = world.client("east");
             maker.await(maker.create("dock", Dock.class, Blueprint.of(Quay.class)));
             List<Client> clients =
-                    Stream.generate(() -> world.client("east")).limit(CLIENTS).toList();
+                    Stream.generate(() -> world.client("east")).limit(count).toList();
             List<Dock> docks = clients.stream()
                     .map(client -> client.await(client.lookup("dock", Dock.class)))
                     .toList();
-            List<CompletableFuture<Integer>> results = IntStream.range(0, CLIENTS)
-                    .mapToObj(i -> clients.get(i).future(docks.get(i).unload(new byte[2 << 20])))
+            List<CompletableFuture<Integer>> results = IntStream.range(0, count)
+                    .mapToObj(i -> clients.get(i).future(docks.get(i).unload(new byte[sizeBytes])))
                     .toList();
 
             KernelDriver driver = world.node("east-0").drivers().getFirst();
@@ -64,7 +75,7 @@ class IntakeTest {
             boolean wasFull = !driver.hasRoom();
             assertThat(results.stream().map(world::await))
                     .doesNotHaveDuplicates()
-                    .contains(CLIENTS);
+                    .contains(count);
             return wasFull;
         }
     }
@@ -72,6 +83,7 @@ class IntakeTest {
     @Test
     void theyWaitInTheirSocketsAndEachRunsOnce() {
         assertThat(new Run().apply(1)).isFalse();
+        assertThat(new Run(24, 2 << 20).apply(1)).isFalse();
     }
 
     @Test

@@ -235,6 +235,21 @@ class DirectoryTest {
                 assertThat(client.await(client.lookup(name, Box.class).add(0))).isEqualTo(total));
     }
 
+    /** "Aa" and "BB" have one hash, so these names are all in one shard, which must be asked twice. */
+    @Test
+    void aListThatNeedsASecondRoundIsExactOrRefused() {
+        List<String> names = IntStream.range(256, 512)
+                .mapToObj(i -> Integer.toBinaryString(i).replace("0", "Aa").replace("1", "BB"))
+                .toList();
+        names.forEach(name -> client.create(name, Box.class, Blueprint.of(Counter.class)));
+        assertThat(outcome(client.list("", "", 256))).isEqualTo(names);
+
+        Promise<List<Directory.Entry>> overtaken = client.list("", "", 256);
+        var _ = client.end(names.getLast());
+
+        assertThat(outcome(overtaken)).isEqualTo("ListOvertaken");
+    }
+
     @Test
     void aListOfNamesThatAreStillBeingEndedShowsNothingThatWasSentAfterIt() {
         for (int i = 0; i < 90; i++) {

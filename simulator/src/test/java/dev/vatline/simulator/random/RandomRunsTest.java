@@ -41,6 +41,11 @@ class RandomRunsTest {
     }
 
     @Test
+    void aSurveyDoesNotWaitForACloseThatEndedAtABrokenCycle() {
+        assertThat(run(42_008_327).failed()).isFalse();
+    }
+
+    @Test
     void aSeedReproducesItsRunExactly() {
         LongStream.rangeClosed(1, 8)
                 .parallel()
@@ -64,8 +69,17 @@ class RandomRunsTest {
                         .invokeinterface(runnable, "run", MTD_void)
                         .return_());
         LongFunction<String> symptom = hasty.copyOf(Symptom.class);
-        assertThat(LongStream.rangeClosed(1, SEEDS).mapToObj(symptom).anyMatch(it -> it.startsWith("EXACTLY_ONCE")))
+        assertThat(LongStream.rangeClosed(1, 10 * SEEDS)
+                        .filter(RandomRunsTest::isPlain)
+                        .mapToObj(symptom)
+                        .anyMatch(it -> it.startsWith("EXACTLY_ONCE")))
                 .isTrue();
+    }
+
+    /** That fault mostly stops a kernel for good. A large cluster, or an operator, then waits for it at great cost. */
+    private static boolean isPlain(long seed) {
+        Setting setting = Setting.of(seed, OptionalInt.empty());
+        return setting.chores().isEmpty() && setting.regions() * setting.nodesPerRegion() <= 3;
     }
 
     private static Verdict run(long seed) {

@@ -6,8 +6,8 @@ import dev.vatline.kernel.Census;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.log.DataFolder;
 import dev.vatline.log.LogTuning;
-import dev.vatline.node.Machine;
 import dev.vatline.node.Node;
+import dev.vatline.node.NodeEnvironment;
 import dev.vatline.node.Tuning;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.AdminClient;
@@ -173,7 +173,7 @@ final class SavedCluster implements AutoCloseable {
                 founder.name(),
                 founding,
                 Tuning.DEFAULT,
-                new Machine(
+                new NodeEnvironment(
                         List.of(loop),
                         process.newLoop(),
                         host,

@@ -92,4 +92,7 @@ public interface FrontDesk extends Remote {
      * @param heirs for each shard, the kernel that it goes to, or a negative number if it stays
      */
     Promise<List<String>> relist(List<Integer> heirs);
+
+    /** Stops refusing, with {@code KeyLost}, the keys and sessions that abandoned kernels may have had. */
+    Promise<Void> forgetLostKeys();
 }

@@ -2,8 +2,11 @@ package dev.vatline.wire.session;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.LargeArray;
+import dev.vatline.base.Part;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Trace;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,8 +56,28 @@ public sealed interface FromClient {
         return new Encoder().list(messages, FromClient::write).finish();
     }
 
+    /** The packets for some messages: one for each part of their arrays of over {@code partBytes}, and then their own. */
+    static List<byte[]> encode(List<FromClient> messages, int partBytes) {
+        List<LargeArray> arrays = new ArrayList<>(0);
+        Encoder out = new Encoder().settingAside(partBytes + 1, array -> {
+            arrays.add(LargeArray.of(array, partBytes));
+            return Encoder.IN_PARTS;
+        });
+        byte[] last = out.list(messages, FromClient::write).finish();
+        List<byte[]> packets = new ArrayList<>(1);
+        for (int index = 0, count = Part.count(arrays); index < count; index++) {
+            packets.add(PartPackets.encode(Part.of(arrays, index)));
+        }
+        packets.add(last);
+        return packets;
+    }
+
     static List<FromClient> decode(byte[] packet) {
-        return Decoder.whole(packet, in -> in.list(FromClient::read));
+        return decode(new Decoder(packet));
+    }
+
+    static List<FromClient> decode(Decoder packet) {
+        return packet.whole(in -> in.list(FromClient::read));
     }
 
     private void write(Encoder out) {

@@ -2,6 +2,7 @@ package dev.vatline.wire.session;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.LargeArray;
 import dev.vatline.base.MalformedException;
 import java.util.List;
 
@@ -61,8 +62,21 @@ public sealed interface ToClient {
         return new Encoder().list(messages, ToClient::write).finish();
     }
 
+    /** Leaves the large arrays out, and adds them to a list. Their parts must go first. */
+    static byte[] encode(List<ToClient> messages, List<LargeArray> arrays) {
+        return new Encoder()
+                .settingLargeAside((array, _) -> arrays.add(array))
+                .list(messages, ToClient::write)
+                .finish();
+    }
+
+    /** For a packet that no parts went ahead of. {@link ToClientReader} reads any. */
     static List<ToClient> decode(byte[] packet) {
-        return Decoder.whole(packet, in -> in.list(ToClient::read));
+        return decode(new Decoder(packet));
+    }
+
+    static List<ToClient> decode(Decoder packet) {
+        return packet.whole(in -> in.list(ToClient::read));
     }
 
     private void write(Encoder out) {

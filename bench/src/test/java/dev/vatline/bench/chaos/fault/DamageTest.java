@@ -3,7 +3,7 @@ package dev.vatline.bench.chaos.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.log.file.LogFiles;
-import dev.vatline.log.raft.Position;
+import dev.vatline.log.raft.LogPosition;
 import dev.vatline.platform.disk.RealDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +17,7 @@ class DamageTest {
     @Test
     void aLogIsDamagedWhereItWillBeRead(@TempDir Path data) throws IOException {
         Path replica = Files.createDirectory(data.resolve("replica-4"));
-        LogFiles.begin(RealDisk.at(replica), 4, 1, Position.ORIGIN, 77);
+        LogFiles.begin(RealDisk.at(replica), 4, 1, LogPosition.ORIGIN, 77);
         Path spare = replica.resolve("log-1-1");
         Path newest = replica.resolve("log-1-2");
         byte[] live = Files.readAllBytes(spare);
@@ -37,7 +37,7 @@ class DamageTest {
     @Test
     void damageToAnyFileReachesAnOlderSegment(@TempDir Path data) throws IOException {
         Path replica = Files.createDirectory(data.resolve("replica-4"));
-        LogFiles.begin(RealDisk.at(replica), 4, 1, Position.ORIGIN, 77);
+        LogFiles.begin(RealDisk.at(replica), 4, 1, LogPosition.ORIGIN, 77);
         Path older = replica.resolve("log-1-1");
         byte[] whole = Files.readAllBytes(older);
 

@@ -1,0 +1,2 @@
+/** All that a vat's program sees. */
+package dev.vatline.api;

@@ -1,0 +1,2 @@
+/** What the API needs from the runtime. Programs do not use it. */
+package dev.vatline.api.spi;

@@ -1,0 +1,2 @@
+/** The audit's own cluster of real processes, and its faults. */
+package dev.vatline.audit.cluster;

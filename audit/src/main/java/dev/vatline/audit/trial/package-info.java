@@ -1,0 +1,2 @@
+/** What the audit's clients and operators do. */
+package dev.vatline.audit.trial;

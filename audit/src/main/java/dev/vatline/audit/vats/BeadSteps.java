@@ -1,0 +1,5 @@
+package dev.vatline.audit.vats;
+
+interface BeadSteps {
+    void goOn(int hopsLeft, Actor keeper, Target end);
+}

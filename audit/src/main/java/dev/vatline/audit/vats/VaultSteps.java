@@ -1,0 +1,7 @@
+package dev.vatline.audit.vats;
+
+import dev.vatline.api.Promise;
+
+interface VaultSteps {
+    Promise<Integer> send(int position, Vault next);
+}

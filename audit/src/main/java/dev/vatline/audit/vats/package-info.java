@@ -1,0 +1,2 @@
+/** The programs that the audit deploys. */
+package dev.vatline.audit.vats;

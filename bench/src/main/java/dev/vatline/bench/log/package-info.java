@@ -1,0 +1,2 @@
+/** Measures the replicated log alone. */
+package dev.vatline.bench.log;

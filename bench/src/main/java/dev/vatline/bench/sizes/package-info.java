@@ -1,0 +1,2 @@
+/** Times each interface on large inputs. */
+package dev.vatline.bench.sizes;

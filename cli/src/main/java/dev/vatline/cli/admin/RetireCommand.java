@@ -1,0 +1,87 @@
+package dev.vatline.cli.admin;
+
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.node.diagnosis.Words;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code vatline retire}. */
+@Command(
+        name = "retire",
+        description = {
+            "Empty kernels and remove them, while the cluster serves.",
+            "",
+            "Their vats move to other kernels. Each one's sessions, promises and part of the directory go to one heir,"
+                    + " which its number then stands for."
+        })
+public final class RetireCommand implements Callable<Integer> {
+    static final class Choice {
+        @Option(names = "--kernel", paramLabel = "NUMBER", split = ",", description = "These kernels.")
+        private List<Integer> kernels = List.of();
+
+        @Option(names = "--all-in", paramLabel = "REGION", description = "All the kernels of this region.")
+        private @Nullable String region;
+    }
+
+    @ArgGroup(multiplicity = "1")
+    private Choice choice = new Choice();
+
+    @Option(
+            names = "--into",
+            paramLabel = "REGION",
+            description = "Where their vats go. Otherwise they stay in their region.")
+    private @Nullable String into;
+
+    @Option(
+            names = "--cancel",
+            description = "Keep kernels that are still being emptied. Vats that have left stay where they are.")
+    private boolean cancels;
+
+    @Mixin
+    private NodesCommand.Change change = new NodesCommand.Change();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        List<Integer> kernels;
+        try (Operator operator = new Operator(change.cluster)) {
+            kernels = choose(operator.charter().map());
+        }
+        String named = Words.count(kernels.size(), "kernel") + ": " + kernels + ".";
+        return cancels
+                ? change.make(new Amendment.Keep(kernels), _ -> true, "Keeping " + named)
+                : change.make(
+                        new Amendment.Retire(kernels, Objects.requireNonNullElse(into, "")),
+                        reports -> kernels.stream().allMatch(reports.map()::isRetired),
+                        "Retired " + named);
+    }
+
+    private List<Integer> choose(ClusterMap map) {
+        String region = choice.region;
+        if (region == null) {
+            if (choice.kernels.stream()
+                    .anyMatch(kernel -> kernel < 0 || kernel >= map.kernels().size())) {
+                throw new IllegalArgumentException(
+                        "the kernels are numbered from 0 to " + (map.kernels().size() - 1));
+            }
+            return choice.kernels.stream().distinct().sorted().toList();
+        }
+        if (!map.regions().contains(region)) {
+            throw new IllegalArgumentException("there is no kernel in %s: the cluster has some in %s"
+                    .formatted(Labels.printable(region), map.regions()));
+        }
+        return map.liveKernels().stream()
+                .filter(seat -> seat.region().equals(region))
+                .map(Seat::kernel)
+                .toList();
+    }
+}

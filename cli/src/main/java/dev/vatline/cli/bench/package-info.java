@@ -1,0 +1,2 @@
+/** The benchmarks' commands. */
+package dev.vatline.cli.bench;

@@ -1,0 +1,2 @@
+/** The demonstration. */
+package dev.vatline.cli.demo;

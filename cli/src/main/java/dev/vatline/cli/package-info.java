@@ -1,0 +1,2 @@
+/** The command line's entry point, and what all commands share. */
+package dev.vatline.cli;

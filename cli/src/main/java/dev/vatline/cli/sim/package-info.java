@@ -1,0 +1,2 @@
+/** The simulator's commands. */
+package dev.vatline.cli.sim;

@@ -1,0 +1,43 @@
+package dev.vatline.cli.diagnosis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.client.Client;
+import dev.vatline.cluster.ClusterPlan;
+import dev.vatline.cluster.LocalCluster;
+import dev.vatline.cluster.LocalNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class CyclesIT {
+    @Test
+    @Timeout(120)
+    void aClusterCollectsCyclesByItself() throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(ClusterPlan.of(3).settings("[tuning]\ncollect_cycles = '1s'"));
+                Client client = Client.connect(cluster.operatorOptions())) {
+            Hoard ann = client.create(
+                    "ann", Hoard.class, Blueprint.of(Hoarder.class).onKernel(1));
+            Hoard bob = client.create(
+                    "bob", Hoard.class, Blueprint.of(Hoarder.class).onKernel(2));
+            ann.tangle(client.await(bob));
+
+            while (!logs(cluster).contains("Collected 2 objects")) {
+                Thread.sleep(Duration.ofMillis(100));
+            }
+
+            assertThat(client.await(ann.label("alive"))).isEqualTo("alive");
+        }
+    }
+
+    private static String logs(LocalCluster cluster) throws IOException {
+        StringBuilder logs = new StringBuilder();
+        for (LocalNode node : cluster.nodes()) {
+            logs.append(Files.readString(node.logFile()));
+        }
+        return logs.toString();
+    }
+}

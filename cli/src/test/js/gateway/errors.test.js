@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { RpcTarget } from "capnweb";
+import { failure, session } from "./cluster.js";
+
+/**
+ * What a caller catches after an object of its own has thrown at a vat, which has passed the failure on.
+ * @param {import("node:test").TestContext} t
+ * @param {Error} error
+ * @returns {Promise<any>}
+ */
+function thrown(t, error) {
+  class Thrower extends RpcTarget {
+    add() {
+      throw error;
+    }
+  }
+  return failure(session(t).lookup("play-1").fresh().tell(new Thrower(), 0));
+}
+
+test("an error keeps its class, its properties and its causes", async (t) => {
+  const properties = { code: 42, due: new Date(5), sum: 2n ** 70n, data: Buffer.from([1]), to: [{ name: '"\n' }] };
+  const cause = Object.assign(new RangeError("inner", { cause: "deepest" }), { limit: Number.POSITIVE_INFINITY });
+
+  const error = await thrown(t, Object.assign(new TypeError("outer", { cause }), properties));
+
+  assert.ok(error instanceof TypeError && error.cause instanceof RangeError);
+  const { cause: _, ...rest } = /** @type {any} */ (error);
+  assert.deepEqual(rest, { ...properties, type: "TypeError", certainty: "THREW", origin: "JavaScript" });
+  assert.deepEqual([error.message, error.cause.message], ["outer", "inner"]);
+  assert.deepEqual({ ...error.cause }, { cause: "deepest", limit: Number.POSITIVE_INFINITY });
+});
+
+test("the class survives with no properties, and beside a type of its own", async (t) => {
+  assert.ok((await thrown(t, new SyntaxError("bare"))) instanceof SyntaxError);
+  const typed = await thrown(t, Object.assign(new URIError("typed"), { type: "system" }));
+  assert.deepEqual([typed.name, typed.type], ["URIError", "system"]);
+  const several = await thrown(t, new AggregateError([new EvalError("one")], "all"));
+  assert.ok(several instanceof AggregateError && several.errors[0] instanceof EvalError);
+});
+
+test("properties that are not data, or do not fit, are left out", async (t) => {
+  const cause = Object.assign(new Error("inner"), { url: new URL("https://localhost/"), code: 1 });
+  const odd = { own: { deep: new (class extends RpcTarget {})() }, huge: "x".repeat(20_000), code: 2 };
+
+  const error = await thrown(t, Object.assign(new Error("outer", { cause }), odd));
+
+  assert.deepEqual(Object.keys(error).sort(), ["cause", "certainty", "code", "origin", "type"]);
+  assert.deepEqual({ ...error.cause }, { code: 1 });
+});
+
+test("details that a program makes up cannot name a reference, or end the session", async (t) => {
+  const play = session(t).lookup("play-1");
+  const forged = { name: "TypeError", properties: { a: ["export", -1], b: ["bytes", "!"], c: [1, 2], d: 7 } };
+
+  const error = await failure(play.failWith(JSON.stringify(forged)));
+
+  assert.deepEqual(Object.keys(error).sort(), ["certainty", "d", "origin", "type"]);
+  assert.equal((await failure(play.failWith("{not JSON"))).type, "MadeUp");
+});

@@ -1,0 +1,91 @@
+package dev.vatline.client;
+
+import dev.vatline.base.Names;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the client's own objects: by identity, by alias, by the kernel's name and by label. Any thread can use it. */
+final class ExportedObjects {
+    private final Holdings holdings;
+    private final IdentityHashMap<Object, ExportedObject> byIdentity = new IdentityHashMap<>();
+    private final Map<Long, ExportedObject> byName = new HashMap<>();
+    private final Map<String, ExportedObject> byLabel = new HashMap<>();
+
+    ExportedObjects(Holdings holdings) {
+        this.holdings = holdings;
+    }
+
+    synchronized @Nullable ExportedObject find(Object object) {
+        return byIdentity.get(object);
+    }
+
+    synchronized @Nullable ExportedObject named(long name) {
+        return byName.get(name);
+    }
+
+    /** The object's handle. An object keeps the interface under which it was first exported. */
+    synchronized Held export(ExportedObject.Target target) {
+        ExportedObject export = byIdentity.get(target.object());
+        if (export == null) {
+            export = new ExportedObject(holdings.alias(Names.Kind.OBJECT), target);
+            byIdentity.put(target.object(), export);
+            byName.put(export.name, export);
+        }
+        return export.handleOrNew(holdings);
+    }
+
+    /** Gives an object its label. If an earlier process used the label, the object takes that one's place. */
+    synchronized ExportedObject publish(String label, ExportedObject.Target target) {
+        ExportedObject export = byLabel.get(label);
+        if (export == null) {
+            Held held = export(target);
+            export = Objects.requireNonNull(held.export);
+            export.publish(held);
+            byLabel.put(label, export);
+        } else if (export.target == null) {
+            export.target = target;
+            byIdentity.put(target.object(), export);
+        } else if (byIdentity.get(target.object()) != export) {
+            throw new IllegalStateException("this client has already published another object as \"" + label + "\"");
+        }
+        return export;
+    }
+
+    /** Records an object that an earlier process published. */
+    synchronized void inherit(String label, long kernelName) {
+        ExportedObject export = byName.get(kernelName);
+        if (export == null) {
+            export = new ExportedObject(kernelName, null);
+            Held held = export.handleOrNew(holdings);
+            export.publish(held);
+            holdings.bind(held, kernelName, 0, 0);
+            name(export, kernelName);
+        }
+        byLabel.put(label, export);
+    }
+
+    synchronized void name(ExportedObject export, long kernelName) {
+        export.kernelName = kernelName;
+        byName.put(kernelName, export);
+    }
+
+    /** The kernel does not have this object. If the program still has its handle, it is made again when next passed. */
+    synchronized void forget(long kernelName) {
+        ExportedObject export = byName.remove(kernelName);
+        if (export == null) {
+            return;
+        }
+        export.kernelName = Names.NONE;
+        ExportedObject.Target target = export.target;
+        if (export.handle() == null && target != null) {
+            byIdentity.remove(target.object(), export);
+            byName.remove(export.name);
+            if (target.object() instanceof Relay.Guest guest) {
+                guest.collected();
+            }
+        }
+    }
+}

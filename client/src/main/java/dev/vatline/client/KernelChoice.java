@@ -1,0 +1,162 @@
+package dev.vatline.client;
+
+import dev.vatline.platform.Address;
+import dev.vatline.platform.wire.ClusterMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the session's kernel, and which node to try next for it. */
+final class KernelChoice {
+    static final int NO_KERNEL = -1;
+
+    private final ClientOptions options;
+    private final RandomGenerator random;
+    private volatile @Nullable ClusterMap map;
+    private volatile int kernel = NO_KERNEL;
+    private @Nullable Address hint;
+    private int attempt;
+    private int stranger;
+
+    KernelChoice(ClientOptions options, RandomGenerator random) {
+        this.options = options;
+        this.random = random;
+    }
+
+    ClusterMap map() {
+        return Objects.requireNonNull(map, "no node has answered yet");
+    }
+
+    /** The kernel that has the session: the chosen one, or its heir. */
+    int kernel() {
+        ClusterMap known = map;
+        return known == null ? kernel : known.successorOf(kernel);
+    }
+
+    /** The kernel that the session began in, whose number is in the names that it makes. */
+    int chosen() {
+        return kernel;
+    }
+
+    long mapVersion() {
+        return map == null ? 0 : map().version();
+    }
+
+    String cluster() {
+        return map == null ? "" : map().cluster();
+    }
+
+    void learn(@Nullable ClusterMap newer) {
+        if (newer != null && newer.version() > mapVersion()) {
+            map = newer;
+        }
+    }
+
+    void use(int chosen) {
+        kernel = chosen;
+        attempt = 0;
+        hint = null;
+    }
+
+    /** Picks a kernel for a new session, or returns what is wrong with the options. */
+    @Nullable
+    String choose(int answeringNode) {
+        Integer wanted = options.kernel();
+        if (wanted != null) {
+            use(wanted);
+            int count = map().kernels().size();
+            return wanted < count ? null : "there is no kernel " + wanted + ": the cluster has " + count;
+        }
+        String region = Objects.requireNonNullElse(
+                options.region(), map().node(answeringNode).region());
+        List<ClusterMap.Seat> seats = seatsIn(region);
+        if (seats.isEmpty() && options.region() != null) {
+            return "there is no region \"" + region + "\": the cluster has " + map().regions();
+        }
+        List<ClusterMap.Seat> choices = seats.isEmpty() ? map().liveKernels() : seats;
+        use(choices.get(random.nextInt(choices.size())).kernel());
+        return null;
+    }
+
+    /** Whether it has chosen a kernel, and might choose another. */
+    boolean hasOtherChoice() {
+        String region = options.region();
+        return isPlaced()
+                && options.kernel() == null
+                && (region == null || seatsIn(region).size() > 1);
+    }
+
+    /** Whether this node may be leading the session's kernel. */
+    boolean isHolder(int node) {
+        return isPlaced() && map().kernel(kernel()).holders().contains(node);
+    }
+
+    boolean isFirstChoice(int node) {
+        return isPlaced() && map().kernel(kernel()).holders().indexOf(node) == 0;
+    }
+
+    boolean isAbandoned() {
+        return isPlaced() && map().isAbandoned(kernel());
+    }
+
+    @Nullable
+    Address addressOf(int node) {
+        return map != null && node >= 0 && node < map().nodes().size()
+                ? map().node(node).address()
+                : null;
+    }
+
+    /** If this holder fails, the search goes on with the one after it. */
+    void reached(int holder) {
+        List<Integer> holders = map().kernel(kernel()).holders();
+        attempt = (holders.indexOf(holder) + 1) % holders.size();
+    }
+
+    void tryNext(@Nullable Address address) {
+        hint = address;
+    }
+
+    /** The kernel's holders in turn. After each round, one other node, which may know that the kernel has moved. */
+    Address next() {
+        Address hinted = hint;
+        hint = null;
+        if (hinted != null) {
+            return hinted;
+        }
+        List<Integer> holders = isPlaced() ? map().kernel(kernel()).holders() : List.of();
+        int turn = Math.floorMod(attempt++, holders.size() + 1);
+        if (turn < holders.size()) {
+            return map().node(holders.get(turn)).address();
+        }
+        List<Address> seeds = options.addresses();
+        List<ClusterMap.Member> members = map == null
+                ? List.of()
+                : map().nodes().stream()
+                        .filter(node -> node.standing() != ClusterMap.Standing.REMOVED)
+                        .toList();
+        int other = Math.floorMod(stranger++, seeds.size() + members.size());
+        return other < seeds.size()
+                ? seeds.get(other)
+                : members.get(other - seeds.size()).address();
+    }
+
+    /** If a region's kernels have all been retired, their heirs serve its clients. */
+    private List<ClusterMap.Seat> seatsIn(String region) {
+        ClusterMap known = map();
+        List<ClusterMap.Seat> seats = known.liveKernels().stream()
+                .filter(seat -> seat.region().equals(region))
+                .toList();
+        return !seats.isEmpty()
+                ? seats
+                : known.retirees().keySet().stream()
+                        .filter(retired -> known.kernel(retired).region().equals(region))
+                        .map(retired -> known.kernel(known.successorOf(retired)))
+                        .distinct()
+                        .toList();
+    }
+
+    private boolean isPlaced() {
+        return map != null && kernel != NO_KERNEL && kernel < map().kernels().size();
+    }
+}

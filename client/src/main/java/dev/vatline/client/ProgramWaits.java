@@ -1,0 +1,108 @@
+package dev.vatline.client;
+
+import dev.vatline.api.Promise;
+import dev.vatline.values.NameHandle;
+import dev.vatline.values.Outcomes;
+import dev.vatline.values.References;
+import dev.vatline.wire.Outcome;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the program waits. The futures inside a client complete on its loop, so the program never gets one: it gets a copy
+ * that the callback thread completes.
+ */
+final class ProgramWaits {
+    private static final Duration CENTURY = Duration.ofDays(36_500);
+
+    private final Incarnation session;
+    private final Environment environment;
+
+    ProgramWaits(Incarnation session, Environment environment) {
+        this.session = session;
+        this.environment = environment;
+    }
+
+    <T extends @Nullable Object> T await(Promise<T> promise, @Nullable Duration timeout) {
+        refuseInBlock("await");
+        CompletableFuture<Void> settled = whenSettled(promise);
+        if (timeout == null || settled.isDone()) {
+            block(settled);
+            return promise.get();
+        }
+        CompletableFuture<Void> either = settled.copy();
+        session.onLoop(() -> {
+            var timer = environment.loop().schedule(nanos(timeout), () -> either.complete(null));
+            var _ = either.thenRun(() -> session.onLoop(timer::cancel));
+        });
+        block(either);
+        if (!promise.isSettled()) {
+            throw Outcomes.toFailure(
+                    ClientFailures.unknown("Timeout", "no answer after " + timeout.toMillis() + " ms for " + promise));
+        }
+        return promise.get();
+    }
+
+    <T extends @Nullable Object> CompletableFuture<T> future(Promise<T> promise) {
+        // The look counts from when it settles, since the client may close before the callback runs.
+        return forProgram(whenSettled(promise).thenRun(promise::isSettled), promise::get);
+    }
+
+    CompletableFuture<Void> whenSaved() {
+        refuseInBlock("waiting for a save");
+        var barrier = new Work.Barrier(session.scope.caller(), new CompletableFuture<>());
+        Outcome.Failure closed = session.scope.intake.submit(barrier);
+        return closed == null ? barrier.saved() : CompletableFuture.failedFuture(Outcomes.toFailure(closed));
+    }
+
+    /** A future for the program, which has the value once {@code inner} has completed. */
+    <T extends @Nullable Object> CompletableFuture<T> forProgram(CompletableFuture<?> inner, Supplier<T> value) {
+        CompletableFuture<T> outer = new CompletableFuture<>();
+        Runnable complete = () -> {
+            try {
+                block(inner);
+                outer.complete(value.get());
+            } catch (RuntimeException error) {
+                outer.completeExceptionally(error);
+            }
+        };
+        if (inner.isDone()) {
+            complete.run();
+        } else {
+            var _ = inner.whenComplete(
+                    (_, _) -> environment.threads().callbacks().execute(complete));
+        }
+        return outer;
+    }
+
+    /** Waits for a future of the client's own, and throws its failure. */
+    void block(CompletableFuture<?> inner) {
+        environment.threads().block(inner);
+        try {
+            inner.join();
+        } catch (CompletionException error) {
+            throw error.getCause() instanceof RuntimeException cause ? cause : error;
+        }
+    }
+
+    /** No wait is longer than a century, so that a clock can add it. */
+    static long nanos(Duration wait) {
+        return (wait.compareTo(CENTURY) > 0 ? CENTURY : wait).toNanos();
+    }
+
+    void refuseInBlock(String what) {
+        if (session.scope.caller().block != null) {
+            throw new IllegalStateException(what + " cannot be used in a block of calls, which is sent when it ends");
+        }
+    }
+
+    private CompletableFuture<Void> whenSettled(Promise<?> promise) {
+        NameHandle handle = References.handleOf(promise);
+        return handle == null
+                ? CompletableFuture.completedFuture(null)
+                : session.scope.own(handle).whenSettled();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.vatline.client;
+
+import dev.vatline.wire.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Where the program's threads leave work for the loop, and where they are slowed when too much is unsaved. */
+final class WorkQueue {
+    private final long limitBytes;
+    private final Runnable wake;
+    private List<Work> waiting = new ArrayList<>();
+    private long unsavedBytes;
+    private volatile @Nullable CompletableFuture<Void> room;
+    private Outcome.@Nullable Failure closed;
+
+    /** @param wake makes the loop call {@link #take} soon */
+    WorkQueue(long limitBytes, Runnable wake) {
+        this.limitBytes = limitBytes;
+        this.wake = wake;
+    }
+
+    /** Never blocks. Returns null, or why the client takes no more work. */
+    synchronized Outcome.@Nullable Failure submit(Work work) {
+        if (closed != null) {
+            return closed;
+        }
+        if (work instanceof Draft draft) {
+            unsavedBytes += draft.sizeBytes();
+            if (unsavedBytes >= limitBytes && room == null) {
+                room = new CompletableFuture<>();
+            }
+        }
+        waiting.add(work);
+        if (waiting.size() == 1) {
+            wake.run();
+        }
+        return null;
+    }
+
+    /** Null while there is room for more sends. Otherwise it completes when a quarter of the limit is free. */
+    @Nullable
+    CompletableFuture<Void> room() {
+        return room;
+    }
+
+    synchronized List<Work> take() {
+        if (waiting.isEmpty()) {
+            return List.of();
+        }
+        List<Work> taken = waiting;
+        waiting = new ArrayList<>();
+        return taken;
+    }
+
+    synchronized boolean hasUnsaved() {
+        return unsavedBytes > 0;
+    }
+
+    /** Drafts of this size have been saved or refused. */
+    synchronized void finished(long bytes) {
+        unsavedBytes -= bytes;
+        if (unsavedBytes <= limitBytes - limitBytes / 4) {
+            makeRoom();
+        }
+    }
+
+    /** Refuses further work. What was already submitted can still be taken. */
+    synchronized void close(Outcome.Failure reason) {
+        if (closed == null) {
+            closed = reason;
+        }
+        makeRoom();
+    }
+
+    private void makeRoom() {
+        CompletableFuture<Void> awaited = room;
+        if (awaited != null) {
+            room = null;
+            awaited.complete(null);
+        }
+    }
+}

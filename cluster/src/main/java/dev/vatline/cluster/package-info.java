@@ -1,0 +1,2 @@
+/** A cluster of real processes on one machine. */
+package dev.vatline.cluster;

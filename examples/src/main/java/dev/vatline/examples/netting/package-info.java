@@ -1,0 +1,2 @@
+/** Nets many payments into a few. */
+package dev.vatline.examples.netting;

@@ -1,0 +1,2 @@
+/** Calls made with one POST of JSON. */
+package dev.vatline.gateway.call;

@@ -1,0 +1,247 @@
+package dev.vatline.gateway.capnweb;
+
+import dev.vatline.api.Failure;
+import dev.vatline.values.Values;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the values of one message. A feature that is not supported fails only the call that uses it. */
+final class MessageReader {
+    private static final int MOST_DIGITS = 1300;
+    private static final int ITEM_BYTES = 64;
+    private static final Map<String, String> UNSUPPORTED = Map.of(
+            "remap", ".map(): await the list, and loop over it",
+            "readable", "a ReadableStream",
+            "writable", "a WritableStream",
+            "blob", "a Blob: pass a Uint8Array",
+            "url", "a URL: pass its text",
+            "headers", "Headers",
+            "request", "a Request",
+            "response", "a Response");
+
+    private final ConversationSlots slots;
+    private final Guests guests;
+    private final List<Slot> mentioned = new ArrayList<>(1);
+    private @Nullable Failure refusal;
+    private boolean hasPaths;
+    private long bytes;
+
+    MessageReader(ConversationSlots slots, Guests guests) {
+        this.slots = slots;
+        this.guests = guests;
+    }
+
+    static long id(List<?> form, int position) {
+        if (position < form.size()
+                && form.get(position) instanceof Number id
+                && (id instanceof Integer || id instanceof Long)) {
+            return id.longValue();
+        }
+        throw malformed(form);
+    }
+
+    static List<?> list(List<?> form, int position) {
+        if (position < form.size() && form.get(position) instanceof List<?> list) {
+            return list;
+        }
+        throw malformed(form);
+    }
+
+    static Problems.Breach malformed(List<?> form) {
+        return new Problems.Breach(
+                !form.isEmpty() && form.getFirst() instanceof String tag
+                        ? Values.quote(tag) + " is unknown, or its parts are not as Cap'n Web has them"
+                        : "an array is neither a tagged form nor wrapped in another");
+    }
+
+    /** The whole of what was read. If some of it cannot be used, this lets go of the rest and throws why. */
+    Expression finish(@Nullable Object value) {
+        if (refusal != null) {
+            letGo();
+            throw refusal;
+        }
+        return new Expression(value, mentioned, hasPaths, bytes);
+    }
+
+    void refuse(Failure failure) {
+        refusal = refusal == null ? failure : refusal;
+    }
+
+    /** Null, with a refusal, if the slot is gone. */
+    Slot.@Nullable Path path(long id, List<?> steps) {
+        Slot slot = id == 0 ? null : slots.find(id);
+        if (steps.stream().anyMatch(step -> !(step instanceof String || step instanceof Number))) {
+            throw new Problems.Breach("a path has a step that is neither a string nor a number");
+        }
+        if (slot == null) {
+            refuse(
+                    id == 0
+                            ? Problems.unsupported("passing the main object, or reading its properties")
+                            : Problems.gone());
+            return null;
+        }
+        slot.uses++;
+        slots.see(slot);
+        mentioned.add(slot);
+        return new Slot.Path(slot, steps);
+    }
+
+    List<@Nullable Object> items(List<?> json) {
+        List<@Nullable Object> items = new ArrayList<>(json.size());
+        json.forEach(item -> items.add(value(item)));
+        return items;
+    }
+
+    @Nullable
+    Object value(@Nullable Object json) {
+        bytes += ITEM_BYTES + (json instanceof String text ? text.length() : 0);
+        return switch (json) {
+            case List<?> wrapper
+            when wrapper.size() == 1 && wrapper.getFirst() instanceof List<?> items -> items(items);
+            case List<?> form when !form.isEmpty() && form.getFirst() instanceof String tag -> tagged(tag, form);
+            case List<?> other -> throw malformed(other);
+            case Map<?, ?> fields -> {
+                Map<Object, @Nullable Object> read = LinkedHashMap.newLinkedHashMap(fields.size());
+                fields.forEach((name, field) -> read.put(name, value(field)));
+                yield read;
+            }
+            // JavaScript has already rounded it, so no whole type may take it for exact.
+            case Long number
+            when number > Writing.SAFE_INTEGER || number < -Writing.SAFE_INTEGER -> BigDecimal.valueOf(number);
+            case BigInteger number -> new BigDecimal(number);
+            case null, default -> json;
+        };
+    }
+
+    /** Reads a value that will not be used, since the other side keeps what it exported in it until that is released. */
+    void discard(@Nullable Object json) {
+        var unused = new MessageReader(slots, guests);
+        unused.value(json);
+        unused.letGo();
+    }
+
+    /** Gives up all that was read, in place of {@link #finish}. */
+    void letGo() {
+        slots.letGo(mentioned);
+    }
+
+    private @Nullable Object tagged(String tag, List<?> form) {
+        try {
+            return switch (tag) {
+                case "undefined" -> null;
+                case "inf" -> Double.POSITIVE_INFINITY;
+                case "-inf" -> Double.NEGATIVE_INFINITY;
+                case "nan" -> Double.NaN;
+                case "bigint" -> bigInteger(text(form, 1));
+                case "date" -> form.contains(null) ? unsupported("an invalid Date") : Instant.ofEpochMilli(id(form, 1));
+                case "bytes" -> bytes(form);
+                case "error" -> error(form);
+                case "import", "pipeline" -> mention(form);
+                case "export" -> guest(guests.object(id(form, 1)));
+                case "promise" -> guest(guests.promise(id(form, 1)));
+                default -> unsupported(tag, form);
+            };
+        } catch (IllegalArgumentException notDigitsOrBase64) {
+            throw malformed(form);
+        }
+    }
+
+    private @Nullable Object mention(List<?> form) {
+        hasPaths = true;
+        if (form.size() > 3) {
+            discard(List.of(list(form, 3)));
+            return unsupported("a call inside a value");
+        }
+        return path(id(form, 1), form.size() > 2 ? list(form, 2) : List.of());
+    }
+
+    private @Nullable Object guest(@Nullable Slot slot) {
+        if (slot == null) {
+            return unsupported("passing your own object or promise in an HTTP batch: use a WebSocket");
+        }
+        hasPaths = true;
+        mentioned.add(slot);
+        return new Slot.Path(slot, List.of());
+    }
+
+    private @Nullable Object bigInteger(String digits) {
+        return digits.length() > MOST_DIGITS ? unsupported("a bigint of more than 4096 bits") : new BigInteger(digits);
+    }
+
+    private @Nullable Object bytes(List<?> form) {
+        String container = form.size() > 2 ? text(form, 2) : "Uint8Array";
+        if (!container.equals("Uint8Array") && !container.equals("ArrayBuffer")) {
+            return unsupported(Values.quote(container) + ": pass a Uint8Array or an array");
+        }
+        byte[] decoded = Base64.getDecoder().decode(text(form, 1));
+        bytes += decoded.length;
+        return decoded;
+    }
+
+    /** A failure that JavaScript throws on is still the same one. Its other properties become details, if they are data. */
+    private Failure error(List<?> form) {
+        Map<?, ?> properties = ErrorDetails.propertiesOf(form);
+        discard(properties);
+        String message = form.size() > 2 ? describe(form.get(2)) : "";
+        String name = form.size() > 1 && form.get(1) instanceof String given ? given : "Error";
+        String type = properties.get("type") instanceof String own ? own : name;
+        boolean isUnknown = Failure.Certainty.UNKNOWN.name().equals(properties.get("certainty"));
+        return new Failure(
+                isUnknown ? Failure.Certainty.UNKNOWN : Failure.Certainty.THREW,
+                type,
+                message,
+                properties.containsKey("certainty") && properties.get("origin") instanceof String origin
+                        ? origin
+                        : "JavaScript",
+                ErrorDetails.write(type, name, properties));
+    }
+
+    /** A message for whatever was thrown, or was given to an error as its message. */
+    static String describe(@Nullable Object thrown) {
+        return switch (thrown) {
+            case null -> "";
+            case Map<?, ?> fields when fields.get("message") instanceof String message -> message;
+            case Map<?, ?> fields ->
+                fields.entrySet().stream()
+                        .filter(field -> field.getValue() instanceof String || field.getValue() instanceof Number)
+                        .map(field -> field.getKey() + ": " + field.getValue())
+                        .collect(Collectors.joining(", "));
+            case String _, Number _, Boolean _ -> thrown.toString();
+            default -> "";
+        };
+    }
+
+    private @Nullable Object unsupported(String tag, List<?> form) {
+        String feature = UNSUPPORTED.get(tag);
+        if (feature == null) {
+            throw malformed(form);
+        }
+        // The other side keeps what it exported until it is released.
+        switch (tag) {
+            case "writable" -> guests.dismiss(id(form, 1));
+            case "remap" -> discard(List.of(list(form, 3)));
+            default -> {}
+        }
+        return unsupported(feature);
+    }
+
+    private @Nullable Object unsupported(String feature) {
+        refuse(Problems.unsupported(feature));
+        return null;
+    }
+
+    private static String text(List<?> form, int position) {
+        if (position < form.size() && form.get(position) instanceof String text) {
+            return text;
+        }
+        throw malformed(form);
+    }
+}

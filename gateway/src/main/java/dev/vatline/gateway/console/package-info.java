@@ -1,0 +1,2 @@
+/** The console, metrics and probes. */
+package dev.vatline.gateway.console;

@@ -1,0 +1,2 @@
+/** What a node's web port serves. */
+package dev.vatline.gateway;

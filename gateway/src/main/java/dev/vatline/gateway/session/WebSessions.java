@@ -1,0 +1,91 @@
+package dev.vatline.gateway.session;
+
+import dev.vatline.client.ClientOptions;
+import dev.vatline.client.Relay;
+import dev.vatline.gateway.web.Rejection;
+import dev.vatline.gateway.web.Request;
+import dev.vatline.node.WebPort;
+import dev.vatline.platform.Loop;
+import dev.vatline.platform.netty.NettyLoop;
+import dev.vatline.platform.wire.ClusterMap;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Opens the client sessions through which web callers reach the cluster. Each shows the caller's own token, so it has
+ * the rights and the caps of a Java client, and ends when that token is revoked.
+ */
+public final class WebSessions {
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+    /** A session that the short requests of one token share, so that none of them has to wait for one to start. */
+    public final class Shared {
+        private final Relay relay;
+        private final NettyLoop loop;
+        private final Key key;
+        private int users;
+        private Loop.Timer expiry = () -> {};
+
+        private Shared(Request request, Key key) {
+            this.relay = opener(request).get();
+            this.loop = request.loop();
+            this.key = key;
+            relay.whenEnded(_ -> shared.remove(key, this));
+        }
+
+        public Relay relay() {
+            return relay;
+        }
+
+        public void leave() {
+            if (--users == 0) {
+                expiry = loop.schedule(IDLE_NANOS, () -> {
+                    shared.remove(key, this);
+                    relay.close();
+                });
+            }
+        }
+    }
+
+    private record Key(NettyLoop loop, String digest) {}
+
+    private final WebPort.Site site;
+    private final SecureRandom random = new SecureRandom();
+    private final Map<Key, Shared> shared = new ConcurrentHashMap<>();
+
+    public WebSessions(WebPort.Site site) {
+        this.site = site;
+    }
+
+    /** Opens a session of the caller's own. It lives in a kernel that this node leads, if there is one. */
+    public Supplier<Relay> opener(Request request) {
+        ClusterMap map = site.node().charter().map();
+        ClusterMap.Member self = map.named(site.config().name());
+        if (self == null) {
+            throw new Rejection(503, "Unavailable", "this node is not in the cluster's map");
+        }
+        List<ClusterMap.Seat> led = map.liveKernels().stream()
+                .filter(seat -> seat.holders().getFirst() == self.id())
+                .toList();
+        ClientOptions options = ClientOptions.of(
+                        List.of(self.address()), null, request.caller().secret())
+                .onKernel(
+                        led.isEmpty()
+                                ? null
+                                : led.get(random.nextInt(led.size())).kernel());
+        return () -> new Relay(options, request.loop(), site.dialer(), random);
+    }
+
+    /** The caller must {@linkplain Shared#leave leave} it. */
+    public Shared join(Request request) {
+        Shared session = shared.computeIfAbsent(
+                new Key(request.loop(), request.caller().token().digest()), key -> new Shared(request, key));
+        session.expiry.cancel();
+        session.users++;
+        return session;
+    }
+}

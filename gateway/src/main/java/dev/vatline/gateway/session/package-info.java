@@ -1,0 +1,2 @@
+/** The client sessions that carry web callers' requests. */
+package dev.vatline.gateway.session;

@@ -1,0 +1,2 @@
+/** The HTTP server: routes, tokens and limits. */
+package dev.vatline.gateway.web;

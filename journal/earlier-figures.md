@@ -1,0 +1,89 @@
+# Figures between the first release and 44927156
+
+The manual had these until cc959b12. They come from several builds, and "now" means one of those. [Performance](../docs/performance.md) has the current figures.
+The default load of `bench recover` has since been about halved, when its capacity began to count held promises, so those rows cannot be compared with later ones.
+
+## On separate machines
+
+| Machines | Load | Calls a second | Shape | p50, ms | p99 | Aim | Cores a node |
+|---|---|---|---|---|---|---|---|
+| 30 | `--scale 1` | 12,600 | `far` | 488 | **540** | 506 | 0.52 |
+| 30 | `--scale 5` | 63,000 | `far` | 575 | **766** | 506 | 0.70 |
+| 30 | `--scale 10` | 126,000 | `far` | 606 | **890** | 506 | 0.69 |
+| 30 | The peak, for three minutes | 249,000 | `far` | 1,153 | **3,315** | 570 | 0.88 |
+| 9 | `--scale 1`, `spread` | 3,700 | `far` | 496 | **571** | 506 | 0.53 |
+| 30 | The same | 12,600 | `near` | 883 | **1,015** | 160 | 0.63 |
+
+| Fault under load | Machines | Result |
+|---|---|---|
+| The hot account's region is cut off for 30 s, at `--scale 5` | 30 | Usual times 10 s after the heal |
+| A region's nodes are lost for good, with `spread` | 9 | The worst chain is 1.9 s over its floor, with no operator |
+| Then another node loses power and restarts | 9 | 5.1 s over its floor |
+| All three replicas of some kernels lose power, with `spread` | 9 | 11.5 s over its floor |
+
+## On one machine
+
+Eight cores, which all the nodes and the load share.
+
+| `./vatline bench` | Measured | Aim |
+|---|---|---|
+| `chain --loss 1` | p99 486 ms | 594 |
+| `promises --count 3000000` | 152 bytes each; the first answer 2.7 s after a kill | 300 bytes |
+| `recover cut --scale 1` | Usual times after 3.5 s, with no election | 15 s |
+| `recover squeeze --scale 1` | After 0.1 s, with 1.3 times the turns a second meanwhile | More than 1 |
+| `recover squeeze --nodes 3 --scale 20` | After **19 s**, with 1.8 times the turns | 15 s |
+| `recover cut --nodes 3 --scale 20` | After **111 s**, and chains timed out | 15 s |
+| `recover cut` and `squeeze`, at 55% of capacity | **No recovery** within the run | 15 s |
+| `recover clients --scale 1` | The node rejoins after **12 s**, and times are usual after 29 s | 5 s |
+| `balance slow` | Settled in 5 s, at a p99 of 479 ms. The worst pause of a moved vat was **268 ms** | 15 s; 100 ms |
+| `balance hot` | The busiest node went from 1.89 to 1.19 times the mean in 37 s | 1.25 in 120 s |
+| `balance grow` | The busiest node's turns fell **1.58** times. It did not settle, and the worst pause was **5.8 s** | 1.7 |
+| `overload surge` | Goodput **82%**, of a capacity of 144,000 calls a second | 90% |
+| `overload surge --clients` | Goodput 102%, of 129,000 | 90% |
+| `overload --held 2g` | Fills at 79 MB/s, and drains at 81 | |
+
+`bench overload hog KIND` times other vats' calls beside a flood. The aim is at most 50 ms over their usual p99.
+
+| Kind | What it does | Over the usual p99, ms, in two runs |
+|---|---|---|
+| `compute` | A chain of 5 ms turns in each kernel | 20, 23 |
+| `bulk` | One client sends 56 MiB | 34, 35 |
+| `rows` | A vat saves 1,000 rows a turn | 30, 39 |
+| `ring` | Three vats each send 100 MiB to the next one's promise | 35, 38 |
+| `hot` | 16 vats send 160,000 small calls to one object | 44, **62** |
+| `promises` | Thousands of promises with calls and watchers resolve at once | **211**, **245** |
+| `crowd` | 200 clients each send 4 MiB | **132**, **456** |
+| `burst` | 100 vats each send 512 KiB at once | **475**, **667** |
+| `turns` | Four vats in each kernel each take the largest turn | **590**, **641** |
+| `large` | 32 clients each send the largest value, and get it back | **446**, **752** |
+| `deaf` | 64 clients each ask for 8 MiB, and stop reading | **400**, **1,086** |
+
+`bench sizes` times everything else on three nodes with three replicas.
+
+| Case | Size | Time |
+|---|---|---|
+| Calls with no waiting: Java, WebSocket | 50,000 | 0.72 s, 1.4 s |
+| POST, without and with idempotency keys | 10,000 | 1.9 s, 2.9 s |
+| One call at a time: Java, WebSocket, POST | | 5.1, 5.5, 5.5 ms |
+| Values there and back | 50 of 1 MiB | 1.5 s |
+| Table: put, get, scan | 200,000 rows | 1.9, 1.0, 0.17 s |
+| Timers: set and run | 50,000 | 1.1 s |
+| Vats: create, look up and call, end | 30,000 | 3.2, 2.2, 1.8 s |
+| Upgrade, until every vat has answered | 1,000 vats | 0.71 s |
+| Kill and start all nodes, until the first answer | 500,000 rows | 3.5 s |
+
+## Against the first release
+
+Three runs each, in turn, on a 32-core machine that ran nothing else. Several commands ran side by side.
+
+| `./vatline bench` | Figure | The first release | Now |
+|---|---|---|---|
+| `calls`, on four cores | Thousands a second | 121, 120, 149 | 128, 127, 149 |
+| `calls --replicas 3`, on four cores | The same | 53, 55, 90 | 82, 80, 88 |
+| `chain --load peak` | p99, ms | 483, 478, 481 | 481, 477, 492 |
+| The same at `--scale 20 --nodes 3` | p99, ms | 533, 499, 525 | **662, 1,193, 552** |
+| | µs a call. The aim is 80 | 118, 115, 120 | **116, 118, 105** |
+| `chain --load peak --scale 10` | µs a call | 338, 288, 297 | 236, 218, 226 |
+| | p99, ms | 12,292, 732, 609 | 766, 541, 681 |
+
+The capacity in `overload surge` is a fifth or more below the first release's.

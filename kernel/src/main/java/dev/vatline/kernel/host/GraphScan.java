@@ -1,0 +1,138 @@
+package dev.vatline.kernel.host;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.examine.GraphFact;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.order.GraphRows;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.UnreadBlob;
+import dev.vatline.kernel.stream.Envelope;
+import dev.vatline.kernel.stream.FrameScan;
+import dev.vatline.wire.Value;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reduces one kernel's rows, as they were at a cut, to what a search for cycles needs. No program's data is left in that. */
+public final class GraphScan {
+    /** Rows past these are not the kernel's. */
+    private static final int SPACES = Space.values().length;
+
+    private final FrameScan frames;
+
+    public GraphScan(int kernel) {
+        frames = new FrameScan(kernel);
+    }
+
+    /** Takes the next rows, in order. */
+    public List<GraphFact> read(List<Rows.Row> rows) {
+        return rows.stream()
+                .filter(row -> Byte.toUnsignedInt(row.key()[0]) < SPACES)
+                .flatMap(row -> read(row).stream())
+                .toList();
+    }
+
+    /** Whether nothing was left unread, once all rows have come. */
+    public boolean isComplete() {
+        return frames.isComplete();
+    }
+
+    /**
+     * There is no default, so that a new kind of row has to be judged. It can be passed over only if each object that it
+     * could send a message to has a count or a weight for that.
+     */
+    private List<GraphFact> read(Rows.Row row) {
+        Key key = Key.of(Arrays.copyOf(row.key(), 1 + 2 * Long.BYTES));
+        Decoder in = UnreadBlob.open(row.value(), _ -> new byte[0]);
+        return switch (Space.of(row.key())) {
+            case OUTBOXES -> targets(frames.bundle(key, row.value()));
+            case BLOBS -> targets(frames.blob(key, row.value()));
+            case BLOB_PARTS -> targets(frames.blobPart(key, row.value()));
+            case PARKED -> targets(List.of(frames.parked(in)));
+            case INBOXES ->
+                Mail.read(in) instanceof Mail.Delivery(Call call)
+                        ? List.of(new GraphFact.Alive(call.target()))
+                        : List.of();
+            case ENTRIES -> GraphRows.entry(key.major(), in);
+            case EXPORTS -> GraphRows.export(key.major(), in);
+            case STATES -> mentions(key.minor(), in);
+            case OBJECT_ROWS -> mentions(key.major(), in);
+            case LEAVING_VATS, ARRIVING_VATS -> List.of(new GraphFact.MovingVat(key.major()));
+            case HEADER,
+                    AGENDA_SPAN,
+                    AGENDA,
+                    ALARMS,
+                    LINKS,
+                    ARRIVALS,
+                    OBSTACLES,
+                    SEAMS,
+                    TICKETS,
+                    LINGERING_SPANS,
+                    LINGERING,
+                    PLACES,
+                    HELD,
+                    WATCHERS,
+                    VATS,
+                    NOTICES,
+                    CONTINUATIONS,
+                    WAITERS,
+                    FAILURES,
+                    SESSION_NAMES,
+                    EVENTS,
+                    OPEN_CALLS,
+                    SESSIONS,
+                    ENTRY_COUNTS,
+                    CONNECTIONS,
+                    CONNECTION_WAITERS,
+                    PACES,
+                    PACED_CALLS,
+                    PACED_CONTINUATIONS,
+                    PARTINGS,
+                    BLOB_COUNTS,
+                    PARKED_TURNS,
+                    STALLS,
+                    STALLED_CALLS,
+                    STALLED_STEPS,
+                    STALLED_PROMISES,
+                    GAPS,
+                    BLOB_DRAFTS,
+                    SAVED_SIZES,
+                    ABANDONED,
+                    STRANDED,
+                    UNREPORTED,
+                    LAST_REPAIR,
+                    UNDONE_CALLS,
+                    WHEREABOUTS,
+                    DEPARTED_OBJECTS,
+                    LEAVING_CHAINS,
+                    KEPT_ENTRIES,
+                    DUE_ON_ARRIVAL,
+                    REDIRECTS,
+                    LAST_BREAK,
+                    SUCCESSORS,
+                    MERGE,
+                    AWAITED_KERNELS,
+                    EARLY_ALARMS -> List.of();
+        };
+    }
+
+    private static List<GraphFact> targets(List<Envelope> envelopes) {
+        return envelopes.stream()
+                .mapToLong(envelope -> MoveFrame.objectOf(envelope.frame()))
+                .filter(object -> object != Names.NONE)
+                .distinct()
+                .<GraphFact>mapToObj(GraphFact.Alive::new)
+                .toList();
+    }
+
+    private static List<GraphFact> mentions(long owner, Decoder in) {
+        long[] names = Arrays.stream(Value.read(in).references())
+                .filter(name -> Names.isPromise(name) || (Names.kind(name) == Names.Kind.OBJECT && !Names.isHost(name)))
+                .toArray();
+        return names.length == 0 ? List.of() : List.of(new GraphFact.Mentioned(owner, names));
+    }
+}

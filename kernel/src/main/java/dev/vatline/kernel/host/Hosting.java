@@ -1,0 +1,196 @@
+package dev.vatline.kernel.host;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.Observer;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.examine.Examination;
+import dev.vatline.kernel.frame.MergeFrame;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.merge.Inheriting;
+import dev.vatline.kernel.merge.KernelRows;
+import dev.vatline.kernel.merge.Retiring;
+import dev.vatline.kernel.move.Arriving;
+import dev.vatline.kernel.move.Emptying;
+import dev.vatline.kernel.move.Leaving;
+import dev.vatline.kernel.move.Moving;
+import dev.vatline.kernel.move.RowShipping;
+import dev.vatline.kernel.move.VatRows;
+import dev.vatline.kernel.order.FailureList;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.session.Clients;
+import dev.vatline.kernel.session.Events;
+import dev.vatline.kernel.session.IdempotencyKeys;
+import dev.vatline.kernel.session.OpenCalls;
+import dev.vatline.kernel.session.Reports;
+import dev.vatline.kernel.session.Requests;
+import dev.vatline.kernel.session.SessionRows;
+import dev.vatline.kernel.session.Sessions;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.turn.Programs;
+import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.kernel.vat.Continuations;
+import dev.vatline.kernel.vat.Effects;
+import dev.vatline.kernel.vat.Failures;
+import dev.vatline.kernel.vat.Heap;
+import dev.vatline.kernel.vat.HeldTurns;
+import dev.vatline.kernel.vat.Lookahead;
+import dev.vatline.kernel.vat.MoveTables;
+import dev.vatline.kernel.vat.Pacing;
+import dev.vatline.kernel.vat.ParkedTurns;
+import dev.vatline.kernel.vat.Parking;
+import dev.vatline.kernel.vat.Turns;
+import dev.vatline.kernel.vat.Vat;
+import dev.vatline.kernel.vat.VatMeters;
+import dev.vatline.kernel.vat.Vats;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.util.List;
+
+/** The parts that run vats and sessions, wired together over the ordering protocol. */
+public final class Hosting {
+    public final Protocol protocol;
+    public final Failures failures;
+    public final Parking parking;
+    public final HeldTurns heldTurns;
+    public final Scheduler scheduler;
+    public final Lookahead lookahead;
+    public final Clients clients;
+    public final Examination.Reader facts;
+    public final Breaking breaking;
+    public final CycleBreaking cycles;
+    public final Moving moving;
+    public final Emptying emptying;
+    public final Retiring retiring;
+    public final Inheriting inheriting;
+    public final VatMeters meters;
+    private final int self;
+    private final Vats vats;
+    private final Heap heap;
+    private final Turns turns;
+    private final Requests requests;
+
+    public Hosting(Store store, Settings settings, Agenda agenda, Alarms alarms, Programs programs) {
+        self = store.kernel();
+        vats = new Vats(store, settings, agenda);
+        MoveTables moves = new MoveTables(store);
+        protocol = new Protocol(store, settings, agenda, alarms, vats, this::receiveMove, new LateFailureList());
+        meters = new VatMeters(vats);
+        heap = new Heap(store, settings, moves, protocol.clists, protocol.exports);
+        Continuations continuations = new Continuations(store, vats, alarms, protocol);
+        failures = new Failures(store, vats, moves, continuations, protocol);
+        ParkedTurns parkedTurns = new ParkedTurns(store, vats);
+        Effects effects = new Effects(store, vats, heap, continuations, parkedTurns, this::startMove, protocol);
+        Pacing pacing = new Pacing(store, vats, alarms, protocol);
+        heldTurns = new HeldTurns(store, vats, settings.caps().turnBytes());
+        turns = new Turns(
+                store,
+                settings.caps(),
+                programs,
+                heap,
+                continuations,
+                effects,
+                heldTurns,
+                failures,
+                pacing,
+                moves,
+                protocol,
+                meters);
+        parking = new Parking(store, vats, continuations, pacing, turns, heldTurns, parkedTurns, protocol);
+        Events events = new Events(store, protocol.clists, protocol.unseen);
+        OpenCalls openCalls = new OpenCalls(store, vats, events, failures, protocol);
+        SessionRows rows = new SessionRows(heap);
+        IdempotencyKeys keys = new IdempotencyKeys(store, settings, heap, continuations, protocol);
+        Sessions sessions =
+                new Sessions(store, settings, vats, alarms, events, openCalls, rows, keys, protocol.successors);
+        requests = new Requests(settings.caps(), vats, effects, sessions, events, openCalls, rows, keys, protocol);
+        clients = new Clients(
+                store,
+                sessions,
+                events,
+                requests,
+                new Reports(store, settings.caps(), protocol.connections, sessions, events));
+
+        facts = new VatFacts(store, settings, protocol.links, sessions, failures, parking, meters);
+        turns.residents = new Residents(vats, heap, sessions, protocol.homes);
+        breaking = new Breaking(store, vats, pacing, parking, openCalls, protocol);
+        cycles = new CycleBreaking(store, vats, moves, heap, protocol.exports);
+        lookahead = new Lookahead(vats, heap, continuations, protocol.clists);
+        scheduler =
+                new Scheduler(vats, heap, continuations, pacing, turns, heldTurns, parking, sessions, moves, protocol);
+
+        VatRows vatRows = new VatRows(store, settings, heap, continuations, parking, protocol);
+        RowShipping shipping = new RowShipping(store, vats, vatRows, continuations, pacing, protocol);
+        moving = new Moving(
+                store.kernel(),
+                vats,
+                turns,
+                moves,
+                new Leaving(store, agenda, vats, heldTurns, moves, vatRows, shipping, protocol),
+                new Arriving(store, vats, moves, vatRows, continuations, parkedTurns, protocol),
+                protocol.router,
+                vatRows.pageBytes);
+        emptying = new Emptying(vats, moves, moving);
+        KernelRows kernelRows = new KernelRows(store, alarms, heap, protocol);
+        retiring = new Retiring(store, settings, agenda, vats, moves, clients, kernelRows, protocol);
+        inheriting = new Inheriting(store, agenda, alarms, vats, kernelRows, protocol);
+    }
+
+    public void observe(Observer observer) {
+        turns.observer = observer;
+        requests.observer = observer;
+    }
+
+    public void audit(List<String> entry) {
+        // The host may have gone to this kernel's heir, so the entry goes as a frame.
+        Value request = turns.requestToAudit(new Vat(Names.systemVat(self), "", "", false), entry);
+        if (request != null) {
+            protocol.links
+                    .post(self, Fence.NONE, true)
+                    .fill(Continuation.toRetry(Names.host(self), request, null, true)
+                            .asCall());
+            protocol.router.endStep();
+        }
+    }
+
+    /** Comes before each flush. */
+    public void seal() {
+        heap.countMore();
+    }
+
+    /** The protocol is made before the list, which needs it. */
+    private final class LateFailureList implements FailureList {
+        @Override
+        public void add(Outcome.Failure failure) {
+            failures.record(failure);
+        }
+
+        @Override
+        public boolean addUndoneCall(long promise) {
+            return failures.recordUndone(promise);
+        }
+
+        @Override
+        public void dropUndoneCall(long promise) {
+            failures.dropUndone(promise);
+        }
+    }
+
+    private void receiveMove(MoveFrame frame) {
+        switch (frame) {
+            case MoveFrame.Undone undone -> failures.settleUndone(undone);
+            case MergeFrame.Notice notice -> inheriting.hear(notice);
+            case MergeFrame.Page page -> inheriting.take(page);
+            case MergeFrame.Ready ready -> inheriting.schedule(ready);
+            case MergeFrame.Heard heard -> retiring.hear(heard);
+            default -> moving.receive(frame);
+        }
+    }
+
+    private void startMove(Act.MoveVat move) {
+        moving.start(move);
+    }
+}

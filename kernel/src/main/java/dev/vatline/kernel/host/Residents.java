@@ -1,0 +1,54 @@
+package dev.vatline.kernel.host;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.order.Homes;
+import dev.vatline.kernel.session.Sessions;
+import dev.vatline.kernel.turn.Delivery;
+import dev.vatline.kernel.vat.Heap;
+import dev.vatline.kernel.vat.ResidentList;
+import dev.vatline.kernel.vat.Vat;
+import dev.vatline.kernel.vat.Vats;
+import java.util.List;
+import java.util.Objects;
+
+/** Lists a kernel's vats and lasting sessions for its host, which gives their names to a new directory shard. */
+final class Residents implements ResidentList {
+    private final Vats vats;
+    private final Heap heap;
+    private final Sessions sessions;
+    private final Homes homes;
+
+    Residents(Vats vats, Heap heap, Sessions sessions, Homes homes) {
+        this.vats = vats;
+        this.heap = heap;
+        this.sessions = sessions;
+        this.homes = homes;
+    }
+
+    @Override
+    public List<Delivery.Resident> after(long id, int limit) {
+        return vats.after(id, limit).stream().map(this::describe).toList();
+    }
+
+    private Delivery.Resident describe(Vat vat) {
+        if (!vat.isEnding && vat.isSession && sessions.peek(vat.id).isLasting) {
+            Decoder key = new Decoder(sessions.peek(vat.id).nameKey);
+            key.tag();
+            return new Delivery.Resident.Session(vat.id, key.text(), vat.name);
+        }
+        // A vat's first object is named just before the vat is, and the others that its birth kernel makes later.
+        long[] first = vat.isEnding || vat.isSession || vat.name.isEmpty()
+                ? new long[0]
+                : heap.objects(vat.id, Names.of(Names.maker(vat.id), 0, Names.Kind.RECORD), 1);
+        return first.length > 0 && first[0] < vat.id
+                ? new Delivery.Resident.Named(
+                        vat.id,
+                        vat.name,
+                        vat.program,
+                        first[0],
+                        Objects.requireNonNull(heap.state(vat.id, first[0])),
+                        homes.hasMoved(vat.id))
+                : new Delivery.Resident.Nameless(vat.id);
+    }
+}

@@ -1,0 +1,274 @@
+package dev.vatline.kernel.host;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.session.Sessions;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Slice;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.kernel.vat.Continuations;
+import dev.vatline.kernel.vat.Heap;
+import dev.vatline.kernel.vat.HeldTurns;
+import dev.vatline.kernel.vat.MoveTables;
+import dev.vatline.kernel.vat.Pacing;
+import dev.vatline.kernel.vat.Parking;
+import dev.vatline.kernel.vat.Turns;
+import dev.vatline.kernel.vat.Vat;
+import dev.vatline.kernel.vat.Vats;
+import dev.vatline.wire.Outcome;
+import java.util.Objects;
+
+/** Gives a vat its share of the kernel: a few notices and pieces of mail, in the order that the promises require. */
+public final class Scheduler {
+
+    /** How often a vat looks whether its program has been loaded. */
+    private static final long LOADING_MILLIS = 25;
+
+    private final Vats vats;
+    private final Heap heap;
+    private final Continuations continuations;
+    private final Pacing pacing;
+    private final Turns turns;
+    private final HeldTurns heldTurns;
+    private final Parking parking;
+    private final Sessions sessions;
+    private final MoveTables moves;
+    private final Ending ending;
+    private final Protocol protocol;
+
+    Scheduler(
+            Vats vats,
+            Heap heap,
+            Continuations continuations,
+            Pacing pacing,
+            Turns turns,
+            HeldTurns heldTurns,
+            Parking parking,
+            Sessions sessions,
+            MoveTables moves,
+            Protocol protocol) {
+        this.moves = moves;
+
+        this.vats = vats;
+        this.heap = heap;
+        this.continuations = continuations;
+        this.pacing = pacing;
+        this.turns = turns;
+        this.heldTurns = heldTurns;
+        this.parking = parking;
+        this.sessions = sessions;
+        this.protocol = protocol;
+        ending = new Ending(vats, heap, continuations, pacing, parking, sessions, protocol);
+    }
+
+    /** Does up to {@code budget} steps of an agenda's task, and returns how many. */
+    public int run(long id, int budget, Slice slice) {
+        if (!vats.has(id) || moves.isStopped(id)) {
+            return 1;
+        }
+        Vat vat = vats.edit(id);
+        if (vat.isEnding) {
+            heldTurns.remove(id);
+        } else if (!turns.isReady(vat)) {
+            vats.noteBacklog(vat, false);
+            pacing.postpone(vat, LOADING_MILLIS);
+            return 1;
+        }
+
+        int steps = 0;
+        boolean hasMore;
+
+        do {
+            hasMore = vat.isEnding ? ending.step(vat) : step(vat);
+            protocol.router.endStep();
+            steps++;
+        } while (hasMore && steps < budget && !slice.isOver(steps));
+        hasMore &= vat.isSession || vat.isEnding || !(vat.inbox.isEmpty() && vat.notices.isEmpty());
+        vats.noteBacklog(vat, hasMore);
+        vat.isScheduled = false;
+        if (hasMore) {
+            vats.wake(vat);
+        }
+        return steps;
+    }
+
+    public void ring(Alarms.Alarm alarm, Slice slice) {
+        switch (alarm.kind()) {
+            case NOTICE -> {
+                if (moves.isAwaited(alarm.vat())) {
+                    continuations.noticeOnArrival(alarm.vat(), alarm.id());
+                } else if (Names.kind(alarm.id()) == Names.Kind.OBJECT) {
+                    vats.notice(alarm.vat(), alarm.id());
+                } else if (vats.isOpen(alarm.vat())) {
+                    vats.post(alarm.vat(), new Mail.Due(alarm.id()));
+                }
+            }
+            case SESSION -> sessions.expire(alarm.vat());
+            case PARTING -> sessions.partings.forget(alarm.detail());
+            case PLACE -> protocol.forwarding.drain(alarm.id(), slice);
+            case VAT -> {
+                if (vats.has(alarm.vat())) {
+                    Vat vat = vats.edit(alarm.vat());
+                    vat.isScheduled = false;
+                    vats.wake(vat);
+                }
+            }
+            case CONNECTION -> protocol.connections.ring(alarm);
+        }
+    }
+
+    /** Returns false if there was nothing to do. */
+    private boolean step(Vat vat) {
+        if (heldTurns.has(vat.id)) {
+            return parking.finishHeld(vat);
+        }
+        if (vat.isSession && sessions.step(vat.id)) {
+            return true;
+        }
+        if (vat.isSession && !sessions.hasRoom(vat.id)) {
+            return false;
+        }
+        if (vat.inbox.isEmpty() && vat.notices.head() >= vat.noticesFirst) {
+            vat.noticesFirst = vat.notices.tail();
+        }
+        if (vat.notices.head() < vat.noticesFirst) {
+            notice(vat, vats.notices.get(vat.id, vat.notices.head()));
+        } else if (!vat.inbox.isEmpty()) {
+            read(vat, vats.inboxes.get(vat.id, vat.inbox.head()));
+            vat.noticesFirst = vat.notices.tail();
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void notice(Vat vat, long name) {
+        if (Names.isPromise(name)) {
+            settled(vat, name);
+            return;
+        }
+        vats.notices.pop(vat.id, vat.notices);
+        if (Names.kind(name) == Names.Kind.OBJECT) {
+            catchUp(vat, name);
+        } else {
+            resume(vat, name, true);
+        }
+    }
+
+    /** A promise's notice stays at the head until all its waiters have been told, one in each step. */
+    private void settled(Vat vat, long promise) {
+        Entry entry = protocol.clists.edit(vat.id, promise);
+        Outcome outcome = entry == null ? null : entry.outcome();
+        if (entry == null || outcome == null) {
+            vats.notices.pop(vat.id, vat.notices);
+            return;
+        }
+        long ready = entry.waiters().isEmpty() ? Names.NONE : continuations.tellWaiter(vat.id, entry);
+        if (entry.waiters().isEmpty()) {
+            vats.notices.pop(vat.id, vat.notices);
+        }
+        if (vat.isSession) {
+            if (entry.waiters().isEmpty()) {
+                sessions.tell(vat.id, promise, outcome, entry.isThroughOthers());
+            }
+            resume(vat, ready, false);
+        } else {
+            // Calls through this promise may be coming to this vat, and its waiters must not fall behind them.
+            boolean leadsHere = outcome instanceof Outcome.Reference(long object) && protocol.exports.mayBeHere(object);
+            resume(vat, ready, !leadsHere);
+        }
+    }
+
+    private void resume(Vat vat, long id, boolean mayWait) {
+        Continuation continuation = continuations.peek(vat.id, id);
+        if (continuation == null || (mayWait && pacing.holdsBack(vat.id, continuation.object, id))) {
+            return;
+        }
+        if (!vat.isSession) {
+            parking.resume(vat, id, continuation);
+            return;
+        }
+        continuations.take(vat.id, id);
+        if (continuation.isCall) {
+            sessions.deliver(vat.id, continuation.asCall());
+        } else {
+            sessions.resume(vat.id, continuation);
+        }
+    }
+
+    /** Lets a paced object take one of the turns that it is behind with, if its debt allows. */
+    private void catchUp(Vat vat, long object) {
+        Pacing.Pace pace = pacing.review(vat.id, object);
+        if (pace == null) {
+            parking.wake(vat, object);
+            return;
+        }
+        if (pace.calls.isEmpty() || pace.continuations.head() < pace.continuationsFirst) {
+            resume(vat, pacing.continuations.pop(object, pace.continuations), false);
+        } else if (!turns.tellsFirst(vat, pacing.calls.get(object, pace.calls.head()))) {
+            deliver(vat, pacing.calls.pop(object, pace.calls));
+            pace.continuationsFirst = pace.continuations.tail();
+        }
+        vats.notice(vat.id, object);
+    }
+
+    private void read(Vat vat, Mail mail) {
+        if (mail instanceof Mail.Delivery(Call call) && turns.tellsFirst(vat, call)) {
+            return;
+        }
+        if (mail instanceof Mail.Resume(long object) && parking.drain(vat, object)) {
+            return;
+        }
+        long index = vat.inbox.head();
+        switch (vats.takeMail(vat)) {
+            case Mail.Delivery(Call call) -> {
+                if (!pacing.holdsBack(vat.id, call)) {
+                    deliver(vat, call);
+                }
+            }
+            case Mail.Told told -> {
+                if (vat.isSession && told.isCertain()) {
+                    sessions.noteCertain(vat.id, told);
+                }
+                protocol.adoption.tell(vat.id, told.promise(), told.ticket(), told.answer());
+            }
+            case Mail.Unheld(long object) -> {
+                if (protocol.exports.isUnheld(object, index)) {
+                    collect(vat, object);
+                }
+            }
+            case Mail.Due(long continuation) -> resume(vat, continuation, true);
+            case Mail.Resume _ -> {}
+            case Mail.RetryParked retry -> parking.parkedTurns.retrySome(retry);
+        }
+    }
+
+    private void deliver(Vat vat, Call call) {
+        if (protocol.exports.find(call.target()) == null) {
+            protocol.replies.reject(call, Errors.noSuchTarget(call.target()));
+            return;
+        }
+        if (vat.isSession) {
+            turns.admit(vat, call);
+            sessions.deliver(vat.id, call);
+        } else {
+            parking.deliver(vat, call);
+        }
+    }
+
+    private void collect(Vat vat, long object) {
+        if (Objects.requireNonNull(protocol.exports.find(object)).hasRows() && heap.removeRows(vat.id, object)) {
+            protocol.exports.release(object, 0);
+            return;
+        }
+        heap.removeState(vat.id, object);
+        protocol.exports.remove(object);
+        if (vat.isSession) {
+            sessions.collected(vat.id, object);
+        }
+    }
+}

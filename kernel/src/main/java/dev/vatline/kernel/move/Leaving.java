@@ -1,0 +1,272 @@
+package dev.vatline.kernel.move;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.VatMove;
+import dev.vatline.kernel.frame.MergeStage;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.frame.MoveFrame.Step;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.vat.HeldTurns;
+import dev.vatline.kernel.vat.MoveOut;
+import dev.vatline.kernel.vat.MoveOut.Phase;
+import dev.vatline.kernel.vat.MoveTables;
+import dev.vatline.kernel.vat.Vats;
+import dev.vatline.wire.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The source's side of a move: it takes each through its {@linkplain Phase phases}. */
+public final class Leaving {
+    /** A move that can still be given up is, after this long with no word from its target. */
+    private static final long PATIENCE_MILLIS = 60_000;
+
+    /** A move is also given up if this much waits to be sent, as when the vat writes faster than the link carries. */
+    private static final long MOST_UNCONFIRMED_BYTES = 256 << 20;
+
+    private static final int MOST_DEPARTURES = 1000;
+    private static final int WINDOW_PAGES = 64;
+    private static final long OFFER_AGAIN_MILLIS = 200;
+
+    /** By the steady clock. A new leader starts these again. */
+    private record Times(long heardMillis, long offerMillis) {}
+
+    private final Store store;
+    private final Agenda agenda;
+    private final Vats vats;
+    private final HeldTurns heldTurns;
+    private final MoveTables moves;
+    private final VatRows rows;
+    private final RowShipping shipping;
+    private final Protocol protocol;
+    private final Map<Long, Times> times = new HashMap<>();
+    private final List<VatMove> departures = new ArrayList<>();
+    long nowMillis;
+
+    public Leaving(
+            Store store,
+            Agenda agenda,
+            Vats vats,
+            HeldTurns heldTurns,
+            MoveTables moves,
+            VatRows rows,
+            RowShipping shipping,
+            Protocol protocol) {
+        this.store = store;
+        this.agenda = agenda;
+        this.vats = vats;
+        this.heldTurns = heldTurns;
+        this.moves = moves;
+        this.rows = rows;
+        this.shipping = shipping;
+        this.protocol = protocol;
+    }
+
+    /** The object must be here, and its vat must not be leaving. */
+    void start(long object, int target, long promise) {
+        long vat = Objects.requireNonNull(protocol.exports.find(object)).vat();
+        if (!vats.isOpen(vat) || vats.edit(vat).isSession) {
+            protocol.places.settle(promise, Errors.moveFailed("it has ended, or is a client's session"));
+        } else if (target == store.kernel()) {
+            protocol.places.settle(promise, Outcome.Data.NOTHING);
+
+        } else {
+            moves.leaving.add(vat, new MoveOut(vat, vats.nameOf(vat), store.fresh(Names.Kind.RECORD), target, promise));
+        }
+    }
+
+    void hear(MoveFrame.Signal signal) {
+        MoveOut move = moves.leaving.table.edit(signal.vat(), 0);
+        if (move == null || move.id != signal.move()) {
+            return;
+        }
+        if (signal.step() == Step.RECORDED) {
+            move.isRecorded = true;
+            shipping.publish(move);
+            protocol.places.settle(move.promise, Outcome.Data.NOTHING);
+        } else if (signal.step() == Step.REFUSED) {
+            move.phase = Phase.WAITING;
+            times.put(move.vat, new Times(times(move).heardMillis, nowMillis + OFFER_AGAIN_MILLIS));
+        } else if (move.canBeGivenUp()) {
+            move.phase = Phase.COPYING;
+            move.confirmedBytes = Math.max(move.confirmedBytes, signal.number());
+            times.put(move.vat, new Times(nowMillis, nowMillis));
+        }
+    }
+
+    /** When a move next has a step to take, other than a page, by the steady clock. */
+    long dueMillis(MoveOut move) {
+        if (mustGiveUp(move)) {
+            return nowMillis;
+        }
+        long patienceMillis = times(move).heardMillis + PATIENCE_MILLIS;
+        return switch (move.phase) {
+            case WAITING -> moves.arriving.has(move.vat) ? patienceMillis : times(move).offerMillis;
+            case OFFERED -> patienceMillis;
+            case COPYING -> isReadyToStop(move) ? nowMillis : patienceMillis;
+            case STOPPED -> nowMillis;
+            case CLEARING -> Long.MAX_VALUE;
+            case SETTLING -> isSettled(move) ? nowMillis : Long.MAX_VALUE;
+        };
+    }
+
+    boolean wantsPage(MoveOut move) {
+        return move.phase == Phase.CLEARING
+                || (move.phase == Phase.COPYING && !hasWalked(move) && isWithinWindow(move));
+    }
+
+    /** Takes any step that is due. It may send frames to this kernel. */
+    void advance(MoveOut peeked) {
+        if (peeked.phase == Phase.COPYING && peeked.confirmedBytes == peeked.sentBytes) {
+            // It may wait long for other moves' pages, and its target owes it nothing.
+            times.remove(peeked.vat);
+        }
+        if (peeked.canBeGivenUp() && isTargetRetiring(peeked)) {
+            giveUp(edit(peeked), "kernel " + peeked.target + " is being retired");
+        } else if (mustGiveUp(peeked)) {
+            giveUp(edit(peeked), "a kernel that it needs has been abandoned, or one is being abandoned now");
+        } else if (peeked.canBeGivenUp() && nowMillis >= times(peeked).heardMillis + PATIENCE_MILLIS) {
+            giveUp(
+                    edit(peeked),
+                    moves.arriving.has(peeked.vat)
+                            ? "its last move has not settled, because some kernel does not answer"
+                            : "kernel " + peeked.target + " does not answer");
+        } else if (peeked.canBeGivenUp() && peeked.sentBytes - peeked.confirmedBytes > MOST_UNCONFIRMED_BYTES) {
+            giveUp(edit(peeked), "it writes faster than its rows can be copied");
+        } else if (dueMillis(peeked) <= nowMillis) {
+            MoveOut move = edit(peeked);
+            switch (move.phase) {
+                case WAITING -> {
+                    move.phase = Phase.OFFERED;
+                    signal(move, Step.OFFER);
+                }
+                case COPYING -> {
+                    move.enter(Phase.STOPPED);
+                    heldTurns.remove(move.vat);
+                    vats.noteBacklog(vats.edit(move.vat), false);
+                    shipping.sendQueueHeads(move);
+                    shipping.sendWaiting(move);
+                }
+                case STOPPED -> shipping.sendWaiting(move);
+                case SETTLING -> {
+                    if (move.isRecorded) {
+                        protocol.homes.stopPointing(move.vat);
+                    } else {
+                        protocol.places.settle(move.promise, Outcome.Data.NOTHING);
+                    }
+                    finish(move, Step.SETTLED);
+                }
+                case OFFERED, CLEARING -> {}
+            }
+        }
+    }
+
+    void sendChanges(MoveOut move) {
+        if (moves.isBeingCopied(move.vat)) {
+            var keys = rows.changed(move.vat, move.phase == Phase.COPYING ? move.walk.space : VatRows.SAVED.size());
+            if (!keys.isEmpty()) {
+                shipping.sendChanges(edit(move), keys);
+            }
+        }
+    }
+
+    /** Copies or clears one page. The changes must have been sent. */
+    void turnPage(MoveOut peeked) {
+        MoveOut move = edit(peeked);
+        if (move.phase == Phase.COPYING && shipping.sendPage(move)) {
+            move.walkedBytes = move.sentBytes;
+        } else if (move.phase == Phase.CLEARING && rows.clear(move.vat, move.walk, true)) {
+            move.enter(Phase.SETTLING);
+        }
+    }
+
+    /** Gives the vat to its target if nothing waits for it here, and returns whether it did. The changes must have been sent. */
+    boolean cut(MoveOut peeked) {
+        if (peeked.phase != Phase.STOPPED || shipping.hasWaiting(peeked)) {
+            return false;
+        }
+        MoveOut move = edit(peeked);
+        shipping.sendCut(move);
+        protocol.homes.point(move.vat, move.target, move.last);
+        move.unpassed = protocol.links.hurryUnpassed();
+        move.enter(Phase.CLEARING);
+        if (departures.size() < MOST_DEPARTURES) {
+            departures.add(move.describe(store.kernel()));
+        }
+        return true;
+    }
+
+    List<VatMove> takeDepartures() {
+        List<VatMove> taken = List.copyOf(departures);
+        departures.clear();
+        return taken;
+    }
+
+    /** The target has just answered, and has all but the latest changes. */
+    private boolean isReadyToStop(MoveOut move) {
+        return hasWalked(move)
+                && move.confirmedBytes >= move.walkedBytes
+                && isWithinWindow(move)
+                && !protocol.seams.hasAnyWithoutObject();
+    }
+
+    private boolean isWithinWindow(MoveOut move) {
+        return move.sentBytes - move.confirmedBytes < WINDOW_PAGES * rows.pageBytes;
+    }
+
+    /** Frames to an abandoned kernel count as passed, so the target must have heard of the loss first. By the repair, it has. */
+    private boolean isSettled(MoveOut move) {
+        return (move.isRecorded || isHopeless(move))
+                && !protocol.abandonments.awaitsRepair()
+                && protocol.links.havePassed(move.unpassed);
+    }
+
+    private boolean mustGiveUp(MoveOut move) {
+        return move.canBeGivenUp()
+                && (isHopeless(move) || protocol.abandonments.awaitsRepair() || isTargetRetiring(move));
+    }
+
+    private boolean isTargetRetiring(MoveOut move) {
+        return protocol.successors.hasReached(move.target, MergeStage.ANNOUNCED);
+    }
+
+    /** Whether its birth kernel will never record it. Past the cut, this kernel must then point to the target for good. */
+    private boolean isHopeless(MoveOut move) {
+        return protocol.abandonments.has(move.target) || protocol.abandonments.has(Names.maker(move.vat));
+    }
+
+    private void giveUp(MoveOut move, String reason) {
+        shipping.forget(move.vat);
+        protocol.places.settle(move.promise, Errors.moveFailed(reason));
+        finish(move, Step.CANCEL);
+    }
+
+    private void finish(MoveOut move, Step step) {
+        signal(move, step);
+        moves.leaving.remove(move.vat);
+        times.remove(move.vat);
+    }
+
+    private void signal(MoveOut move, Step step) {
+        shipping.send(move, new MoveFrame.Signal(step, move.vat, move.id, store.kernel(), 0));
+    }
+
+    private Times times(MoveOut move) {
+        return times.computeIfAbsent(move.vat, _ -> new Times(nowMillis, nowMillis));
+    }
+
+    /** A move is a flow of its own, so that a link does not hold the vat's calls behind its rows. */
+    private MoveOut edit(MoveOut move) {
+        agenda.workFor(move.id);
+        return moves.leaving.edit(move.vat);
+    }
+
+    private static boolean hasWalked(MoveOut move) {
+        return move.walk.space == VatRows.SAVED.size();
+    }
+}

@@ -1,0 +1,157 @@
+package dev.vatline.kernel.move;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.Pressure;
+import dev.vatline.kernel.VatMove;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.order.Router;
+import dev.vatline.kernel.vat.MoveOut;
+import dev.vatline.kernel.vat.MoveTables;
+import dev.vatline.kernel.vat.Turns;
+import dev.vatline.kernel.vat.Vats;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Value;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Drives the moves that this kernel is the source or the target of. Their work is done just before a seal, so a change to a
+ * row and the frame that copies it commit together.
+ */
+public final class Moving {
+    private final int self;
+    private final Vats vats;
+    private final Turns turns;
+    private final MoveTables moves;
+    private final Leaving leaving;
+    private final Arriving arriving;
+    private final Router router;
+    private final PageTimer pagesIn;
+    private final PageTimer pagesOut;
+    private long closedUntilMillis = Long.MIN_VALUE;
+
+    public Moving(
+            int self,
+            Vats vats,
+            Turns turns,
+            MoveTables moves,
+            Leaving leaving,
+            Arriving arriving,
+            Router router,
+            long pageBytes) {
+        pagesIn = new PageTimer(pageBytes);
+        pagesOut = new PageTimer(pageBytes);
+        this.self = self;
+        this.vats = vats;
+        this.turns = turns;
+        this.moves = moves;
+        this.leaving = leaving;
+        this.arriving = arriving;
+        this.router = router;
+    }
+
+    public void setTime(long steadyMillis) {
+        leaving.nowMillis = steadyMillis;
+    }
+
+    /** Has the host ask the directory, which starts the move if the vat may be moved. Returns whether it was asked. */
+    public boolean ask(long vat, int kernel) {
+        boolean isMovable = vats.isOpen(vat) && !Names.isSystemVat(vat) && !vats.edit(vat).isSession;
+        Value request = isMovable && !moves.leaving.has(vat) ? turns.requestToMove(vats.edit(vat), kernel) : null;
+        if (request != null) {
+            vats.tellHost(self, request);
+        }
+        return request != null;
+    }
+
+    public List<VatMove> list() {
+        return Stream.concat(
+                        moves.leaving.all().stream().map(move -> move.describe(self)),
+                        moves.arriving.all().stream()
+                                .map(move -> new VatMove(
+                                        move.vat,
+                                        vats.nameOf(move.vat),
+                                        move.source,
+                                        self,
+                                        move.receivedBytes,
+                                        !move.isCopy())))
+                .toList();
+    }
+
+    public List<VatMove> takeDepartures() {
+        return leaving.takeDepartures();
+    }
+
+    /** When a seal next has something to do for a move, by the steady clock, or Long.MAX_VALUE. */
+    public long dueMillis() {
+        if (moves.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long dueMillis = wantsPageIn() ? pagesIn.dueMillis(leaving.nowMillis) : Long.MAX_VALUE;
+        for (MoveOut move : moves.leaving.all()) {
+            dueMillis = Math.min(dueMillis, leaving.dueMillis(move));
+            if (leaving.wantsPage(move)) {
+                dueMillis = Math.min(dueMillis, pagesOut.dueMillis(leaving.nowMillis));
+            }
+        }
+        return dueMillis;
+    }
+
+    /** Comes first in a seal. Nothing after it may change a vat's saved rows. */
+    public void seal(Pressure pressure) {
+        if (moves.isEmpty()) {
+            return;
+        }
+        moves.leaving.all().forEach(leaving::advance);
+        if (wantsPageIn() && pagesIn.take(leaving.nowMillis, pressure)) {
+            moves.arriving.all().stream().filter(arriving::wantsPage).forEach(arriving::turnPage);
+        }
+        sendChanges();
+        boolean hasCut = false;
+        for (MoveOut move : moves.leaving.all()) {
+            if (leaving.wantsPage(move) && pagesOut.take(leaving.nowMillis, pressure)) {
+                leaving.turnPage(move);
+            }
+            hasCut |= leaving.cut(move);
+        }
+        if (hasCut) {
+            sendChanges();
+        }
+    }
+
+    /** Refuses vats for a while, by the steady clock. */
+    void closeUntil(long steadyMillis) {
+        closedUntilMillis = steadyMillis;
+    }
+
+    public void start(Act.MoveVat move) {
+        leaving.start(move.object(), move.kernel(), move.promise());
+    }
+
+    public void receive(MoveFrame frame) {
+        switch (frame) {
+            case MoveFrame.Copied copied -> arriving.copied(copied);
+            case MoveFrame.Queued queued -> arriving.queued(queued);
+            case MoveFrame.Cut cut -> arriving.cut(cut);
+            case MoveFrame.Signal signal -> {
+                switch (signal.step()) {
+                    case OFFER -> arriving.offered(signal, leaving.nowMillis < closedUntilMillis);
+                    case CANCEL -> arriving.cancelled(signal);
+                    case ARRIVED -> arriving.record(signal);
+                    case SETTLED -> arriving.settled(signal.vat());
+                    case REFUSED, COPIED, RECORDED -> leaving.hear(signal);
+                }
+            }
+            default -> throw new IllegalArgumentException(frame + " is no step of a move");
+        }
+    }
+
+    private boolean wantsPageIn() {
+        return moves.arriving.all().stream().anyMatch(arriving::wantsPage);
+    }
+
+    private void sendChanges() {
+        router.endStep();
+        moves.leaving.all().forEach(leaving::sendChanges);
+    }
+}

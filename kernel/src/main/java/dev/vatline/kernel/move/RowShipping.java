@@ -1,0 +1,204 @@
+package dev.vatline.kernel.move;
+
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.frame.MoveFrame.CopiedRow;
+import dev.vatline.kernel.frame.Steps;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.kernel.vat.Continuations;
+import dev.vatline.kernel.vat.MoveOut;
+import dev.vatline.kernel.vat.Pacing;
+import dev.vatline.kernel.vat.RowWalk;
+import dev.vatline.kernel.vat.Vats;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Sends a leaving vat's rows to its target. */
+public final class RowShipping {
+    /** The vat's calls wait for these, so they go faster than the rest. */
+    private static final int WAITING_PAGES = 64;
+
+    /** How many of a moved vat's objects are announced to every kernel. Holders of the others learn the new home from their first detour. */
+    private static final int PUBLISHED_OBJECTS = 8;
+
+    private final Store store;
+    private final Vats vats;
+    private final VatRows rows;
+    private final Continuations continuations;
+    private final Pacing pacing;
+
+    private final Protocol protocol;
+
+    /** The continuations that keep a chain with promises in it. Like waiting calls, they cannot go as plain rows. */
+    private final Table<Boolean> chains;
+
+    private final List<CopiedRow> unsent = new ArrayList<>();
+    private long unsentBytes;
+
+    public RowShipping(
+            Store store, Vats vats, VatRows rows, Continuations continuations, Pacing pacing, Protocol protocol) {
+
+        this.store = store;
+        this.vats = vats;
+        this.rows = rows;
+        this.continuations = continuations;
+        this.pacing = pacing;
+
+        this.protocol = protocol;
+        chains = store.table(Space.LEAVING_CHAINS, (_, out) -> out.flag(true), in -> in.flag());
+    }
+
+    void send(MoveOut move, MoveFrame frame) {
+        move.last = protocol.handover.send(move.target, move.last, frame);
+    }
+
+    /** Sends the next page of saved rows, and returns whether that was the last. */
+    boolean sendPage(MoveOut move) {
+        boolean isDone = rows.walk(move.vat, VatRows.SAVED, move.walk, rows.pageBytes, key -> copy(move, key));
+        flush(move);
+        return isDone;
+    }
+
+    /**
+     * A row is found through a row of an earlier space, so it is added after that one and deleted before it. If the last
+     * frames are lost with this kernel, the target can then still find all that it must discard.
+     */
+    void sendChanges(MoveOut move, List<byte[]> keys) {
+        Map<Boolean, List<CopiedRow>> byDeletion =
+                keys.stream().map(rows::read).collect(Collectors.partitioningBy(row -> row.value() == null));
+        byDeletion.getOrDefault(false, List.of()).forEach(row -> copy(move, row));
+        byDeletion.getOrDefault(true, List.of()).reversed().forEach(row -> copy(move, row));
+        flush(move);
+    }
+
+    /** Sends ahead the rows through which a target finds waiting calls, in case it must discard those. */
+    void sendQueueHeads(MoveOut move) {
+        rows.walk(move.vat, List.of(Space.STALLS, Space.PACES), new RowWalk(), Long.MAX_VALUE, key -> copy(move, key));
+        flush(move);
+    }
+
+    /** Hands over some of what waits for a stopped vat. */
+    void sendWaiting(MoveOut move) {
+        long bytes = WAITING_PAGES * rows.pageBytes;
+        if (move.walk.space == VatRows.WAITING.size()) {
+            // Notices and mail go on coming until the cut.
+            move.walk.space = VatRows.WAITING.indexOf(Space.NOTICES);
+        }
+        rows.walk(move.vat, VatRows.WAITING, move.walk, bytes, key -> handOver(move, key));
+        flush(move);
+    }
+
+    boolean hasWaiting(MoveOut move) {
+        return move.walk.space < VatRows.WAITING.size()
+                || store.tableOf(Space.NOTICES).minors(move.vat, 0, 1).length > 0
+                || store.tableOf(Space.INBOXES).minors(move.vat, 0, 1).length > 0;
+    }
+
+    /** Sends the last rows. All others must have gone, and the changes to them. */
+    void sendCut(MoveOut move) {
+        for (long id : takeChains(move.vat)) {
+            Continuation kept = continuations.peek(move.vat, id);
+            if (kept != null) {
+                send(move, Key.toBytes(Space.CONTINUATIONS, move.vat, id), kept.asCall(), true);
+            }
+        }
+        move.objects = store.tableOf(Space.STATES).minors(move.vat, 0, PUBLISHED_OBJECTS);
+        List<CopiedRow> last = new ArrayList<>();
+        for (long ticket : protocol.seams.at(object -> protocol.exports.isOf(move.vat, object))) {
+            last.add(new CopiedRow(Key.toBytes(Space.SEAMS, ticket, 0), protocol.seams.handOver(ticket)));
+        }
+        last.add(rows.read(Key.toBytes(Space.VATS, move.vat, 0)));
+        for (long connection : protocol.connections.of(move.vat)) {
+            last.add(new CopiedRow(
+                    Key.toBytes(Space.CONNECTIONS, move.vat, connection),
+                    protocol.connections.handOver(move.vat, (int) connection)));
+        }
+        vats.remove(move.vat);
+        send(move, new MoveFrame.Cut(move.vat, protocol.homes.timeOf(move.vat, store.timeMillis()), last));
+    }
+
+    /** Tells every kernel that has ever sent to this one where the vat's first objects are. */
+    void publish(MoveOut move) {
+        for (Key peer : store.tableOf(Space.ARRIVALS).allKeys()) {
+            protocol.handover.publish((int) peer.major(), move.objects, move.target);
+        }
+    }
+
+    /** Drops what was noted for a move that has been given up. */
+    void forget(long vat) {
+        var _ = takeChains(vat);
+        var _ = rows.changed(vat, 0);
+    }
+
+    private long[] takeChains(long vat) {
+        long[] ids = chains.minors(vat, 0, Integer.MAX_VALUE);
+        for (long id : ids) {
+            chains.remove(vat, id);
+        }
+        return ids;
+    }
+
+    private long copy(MoveOut move, byte[] key) {
+        return copy(move, rows.read(key));
+    }
+
+    private long copy(MoveOut move, CopiedRow row) {
+        byte[] key = row.key();
+        if (Space.of(key) == Space.CONTINUATIONS) {
+            Continuation saved = continuations.peek(move.vat, Key.of(key).minor());
+            Steps rest = saved == null ? null : saved.rest();
+            if (rest != null && rest.hasTickets()) {
+                chains.put(move.vat, Key.of(key).minor(), true);
+            }
+        }
+        unsent.add(row);
+        unsentBytes += row.sizeBytes();
+        if (unsentBytes >= rows.pageBytes) {
+            flush(move);
+        }
+        return row.sizeBytes();
+    }
+
+    private long handOver(MoveOut move, byte[] bytes) {
+        Space space = Space.of(bytes);
+        Key key = Key.of(bytes);
+        if (space == Space.PACES) {
+            pacing.ringNow(move.vat, key.minor());
+        }
+        long sizeBytes = switch (Objects.requireNonNull(store.tableOf(space).peek(key.major(), key.minor()))) {
+            case Mail.Delivery(Call call) -> send(move, bytes, call, false);
+            case Call call -> send(move, bytes, call, rows.isTriedCall(move.vat, bytes));
+            case Mail.Told told -> {
+                move.last = protocol.handover.send(move.target, move.last, bytes, told);
+                yield told.answer().sizeBytes();
+            }
+            default -> copy(move, bytes);
+        };
+        store.tableOf(space).remove(key.major(), key.minor());
+        return sizeBytes;
+    }
+
+    private long send(MoveOut move, byte[] key, Call call, boolean isFirstAdopted) {
+        move.last = protocol.handover.send(move.target, move.last, key, call, isFirstAdopted);
+        return call.steps().sizeBytes();
+    }
+
+    private void flush(MoveOut move) {
+        if (!unsent.isEmpty()) {
+            send(move, new MoveFrame.Copied(move.vat, List.copyOf(unsent)));
+            store.noteBytes(unsentBytes);
+            move.sentBytes += unsentBytes;
+            unsent.clear();
+            unsentBytes = 0;
+        }
+    }
+}

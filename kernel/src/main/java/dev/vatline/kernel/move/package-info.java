@@ -1,0 +1,2 @@
+/** Moves a live vat to another kernel. */
+package dev.vatline.kernel.move;

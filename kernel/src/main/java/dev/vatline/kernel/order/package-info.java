@@ -1,0 +1,2 @@
+/** The ordering protocol: references, promises, splices and counts. It knows nothing of turns or sessions. */
+package dev.vatline.kernel.order;

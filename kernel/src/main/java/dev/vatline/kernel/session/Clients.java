@@ -1,0 +1,234 @@
+package dev.vatline.kernel.session;
+
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
+import dev.vatline.base.Part;
+import dev.vatline.kernel.Output;
+import dev.vatline.kernel.Pressure;
+import dev.vatline.kernel.store.ArrivedParts;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.PartPackets;
+import dev.vatline.wire.session.Principal;
+import dev.vatline.wire.session.ToClient;
+import dev.vatline.wire.session.ToClient.Cause;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The kernel's end of its clients' connections. */
+public final class Clients {
+    /** A client that leaves has heard all that it was waiting for, so it need not be given every result. */
+    private static final int FAREWELL_BYTES = 64 << 10;
+
+    private static final ToClient.Ended TAKEN_OVER =
+            new ToClient.Ended(Cause.TAKEN_OVER, "another process has taken the session over");
+
+    private final Store store;
+    private final Sessions sessions;
+    private final Events events;
+    private final Requests requests;
+    private final Reports reports;
+    private final Map<Long, Attachment> connections = new HashMap<>();
+    private final List<Output> farewells = new ArrayList<>();
+
+    public Clients(Store store, Sessions sessions, Events events, Requests requests, Reports reports) {
+        this.store = store;
+        this.reports = reports;
+        this.sessions = sessions;
+        this.events = events;
+        this.requests = requests;
+    }
+
+    public void connected(long connection, Principal principal) {
+        connections.put(
+                connection, new Attachment(connection, principal, new ArrivedParts(store, requests.mostBytes())));
+    }
+
+    public void disconnected(long connection) {
+        Attachment attachment = connections.remove(connection);
+        if (attachment != null) {
+            detach(attachment);
+        }
+    }
+
+    public void receive(long connection, byte[] packet) {
+        Attachment attachment = connections.get(connection);
+        if (attachment == null || attachment.isOver) {
+            return;
+        }
+        Part part = PartPackets.decode(packet);
+        if (part != null) {
+            attachment.parts.add(part);
+            return;
+        }
+        for (FromClient message : FromClient.decode(attachment.parts.open(packet))) {
+            if (!attachment.isOver) {
+                receive(attachment, message);
+            }
+        }
+        attachment.parts.clear();
+    }
+
+    /** The flow that a connection's requests belong to. */
+    public long flowOf(long connection) {
+        Attachment attachment = connections.get(connection);
+        return attachment == null ? Names.NONE : attachment.session;
+    }
+
+    /** After a restore, no process may go on with a session: it may have seen what these rows have not. */
+    public void disownAll() {
+        sessions.leaveAll();
+    }
+
+    /** Has every client connect again, as this kernel is about to give the sessions to its heir. */
+    public void dismissAll() {
+        connections.values().stream()
+                .filter(attachment -> attachment.session != Names.NONE)
+                .sorted(Comparator.comparingLong(attachment -> attachment.connection))
+                .forEach(attachment -> dismiss(attachment, new ToClient.Displaced()));
+        sessions.restartLifetimes();
+    }
+
+    /** When a seal next has something to tell a client, since the epoch, or Long.MAX_VALUE. */
+    public long dueMillis() {
+        return farewells.isEmpty() ? reports.dueMillis() : 0;
+    }
+
+    public void seal(List<Output> outputs, Pressure pressure) {
+        outputs.addAll(farewells);
+        farewells.clear();
+        reports.seal(outputs, pressure);
+    }
+
+    private void receive(Attachment attachment, FromClient message) {
+        if ((message instanceof FromClient.Attach) != (attachment.session == Names.NONE)) {
+            end(attachment, Cause.BREACH, "a connection must attach once, before anything else");
+            return;
+        }
+        switch (message) {
+            case FromClient.Attach attach -> attach(attachment, attach);
+            case FromClient.Request request -> {
+                Session session = sessions.edit(attachment.session);
+                if (request.sequence() == session.savedRequest + 1) {
+                    run(attachment, session, request);
+                } else if (request.sequence() > session.savedRequest) {
+                    end(
+                            attachment,
+                            Cause.BREACH,
+                            "request " + request.sequence() + " came after " + session.savedRequest);
+                }
+            }
+            case FromClient.Acknowledge(long event) -> {
+                Session session = sessions.edit(attachment.session);
+                boolean wasFull = !events.hasRoom(session);
+                long bytesBefore = session.eventBytes;
+                events.acknowledge(session, Math.min(event, attachment.eventsSent));
+                attachment.unacknowledgedBytes -= bytesBefore - session.eventBytes;
+                if (wasFull) {
+                    sessions.wake(session);
+                }
+            }
+            case FromClient.Leave _ -> leave(attachment, Cause.LEFT, "the client has left", FAREWELL_BYTES);
+        }
+    }
+
+    private void run(Attachment attachment, Session session, FromClient.Request request) {
+        Outcome.Failure cut = requests.cut(session, request);
+        if (cut == null) {
+            attachment.debt.add(requests.run(session, attachment.principal, request));
+        } else {
+            sessions.partings.remember(session, cut.message());
+            leave(attachment, Cause.CUT, cut.message(), Long.MAX_VALUE);
+        }
+    }
+
+    /** Ends an incarnation, after telling it exactly which of its requests were saved. */
+    private void leave(Attachment attachment, Cause cause, String reason, long allowedBytes) {
+        Session session = sessions.edit(attachment.session);
+        reports.report(attachment, session.savedRequest, 0, allowedBytes, farewells);
+        end(attachment, cause, reason);
+        sessions.leave(session);
+    }
+
+    private void attach(Attachment attachment, FromClient.Attach attach) {
+        if (sessions.haveLeft()) {
+            dismiss(attachment, new ToClient.Displaced());
+            return;
+        }
+        if (attach.session().length() > Limits.KEY_BYTES) {
+            end(attachment, Cause.BREACH, "a session's name can have at most " + Limits.KEY_BYTES + " characters");
+            return;
+        }
+        Session session = sessions.find(attachment.principal, attach);
+        boolean returns = session != null && session.hasIncarnation && session.incarnation == attach.incarnation();
+        if (attach.resume() && !returns) {
+            turnAway(attachment, attach, session);
+            return;
+        }
+        session = session == null ? sessions.add(attachment.principal, attach) : session;
+        if (returns && attach.eventsSeen() > session.events.tail()) {
+            end(
+                    attachment,
+                    Cause.LOST_HISTORY,
+                    "the kernel has lost history: the client has seen events that it has no record of");
+            return;
+        }
+        Attachment earlier = sessions.attachment(session.id);
+        if (earlier != null && returns && earlier.connection > attachment.connection) {
+            dismiss(attachment, new ToClient.Displaced());
+            return;
+        }
+        if (earlier != null && returns) {
+            dismiss(earlier, new ToClient.Displaced());
+        } else if (earlier != null) {
+            dismiss(earlier, TAKEN_OVER);
+        }
+        if (returns) {
+            events.acknowledge(session, attach.eventsSeen());
+        } else {
+            sessions.begin(session, attach.incarnation());
+        }
+        attachment.session = session.id;
+        attachment.eventsSent = session.events.head();
+        sessions.connect(session, attachment);
+        events.noteNews(session.id);
+    }
+
+    private void turnAway(Attachment attachment, FromClient.Attach attach, @Nullable Session session) {
+        Partings.Parting parting =
+                sessions.partings.find(Sessions.nameKey(attachment.principal, attach), attach.incarnation());
+        if (parting != null) {
+            dismiss(
+                    attachment,
+                    new ToClient.Saved(parting.savedRequest()),
+                    new ToClient.Ended(Cause.CUT, parting.reason()));
+        } else if (session == null) {
+            end(attachment, Cause.EXPIRED, "the session has expired");
+        } else {
+            dismiss(attachment, TAKEN_OVER);
+        }
+    }
+
+    private void end(Attachment attachment, Cause cause, String reason) {
+        dismiss(attachment, new ToClient.Ended(cause, reason));
+    }
+
+    private void dismiss(Attachment attachment, ToClient... farewell) {
+        farewells.add(new Output.ForClient(attachment.connection, ToClient.encode(List.of(farewell))));
+        detach(attachment);
+    }
+
+    private void detach(Attachment attachment) {
+        if (attachment.session != Names.NONE) {
+            sessions.disconnect(attachment.session);
+        }
+        attachment.session = Names.NONE;
+        attachment.isOver = true;
+        attachment.parts.clear();
+    }
+}

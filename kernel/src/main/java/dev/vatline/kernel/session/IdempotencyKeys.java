@@ -1,0 +1,188 @@
+package dev.vatline.kernel.session;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.kernel.vat.Continuations;
+import dev.vatline.kernel.vat.Heap;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import dev.vatline.wire.session.Fingerprint;
+import dev.vatline.wire.session.Fingerprint.Mention;
+import dev.vatline.wire.session.FromClient;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's idempotency keys. Each has a row with its first request's result and fingerprint. A later request with the key
+ * never runs, so its own result can wait until the promises in both have settled, and show whether they are the same.
+ */
+public final class IdempotencyKeys {
+    private static final Outcome.Failure REUSED = new Outcome.Failure(
+            Outcome.Certainty.NOT_RUN, "KeyReused", "this key was used for a different request", "kernel");
+
+    /** A key's row. Format 1 saved no fingerprint, and such a key answers any request. */
+    record First(long result, long incarnation, @Nullable Fingerprint fingerprint) {}
+
+    private final Store store;
+    private final Settings settings;
+    private final Heap heap;
+    private final Continuations continuations;
+    private final Protocol protocol;
+
+    public IdempotencyKeys(Store store, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
+        this.store = store;
+        this.settings = settings;
+        this.heap = heap;
+        this.continuations = continuations;
+        this.protocol = protocol;
+    }
+
+    @Nullable
+    First find(Session session, String key) {
+        Value row = heap.row(session.id, SessionRows.key(SessionRows.ONCE, key));
+        if (row == null) {
+            return null;
+        }
+        long result = row.references()[0];
+        return row.bytes().length == 0
+                ? new First(result, 0, null)
+                : Decoder.whole(row.bytes(), in -> new First(result, in.number(), Fingerprint.read(in)));
+    }
+
+    /** Objects are folded into the sum, so a key keeps alive only its result and the promises that had not settled. */
+    void remember(Session session, FromClient.Once once) {
+        Fingerprint fingerprint = reduce(session.id, once.fingerprint());
+        Encoder out = new Encoder().number(session.incarnation);
+        fingerprint.write(out);
+        byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
+        heap.put(session.id, session.id, key, new Value(out.finish(), with(fingerprint.names(), once.result())));
+        long deadlineMillis = store.timeMillis() + settings.idempotencyMillis();
+        long[] none = Value.EMPTY.references();
+        continuations.keep(
+                session.id,
+                store.fresh(Names.Kind.RECORD),
+                new Continuation(Names.NONE, new Value(key, none), none, deadlineMillis, null, false));
+    }
+
+    /** Makes the result of a request whose key has been used, or returns why the request is refused. */
+    Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, First first) {
+        Fingerprint earlier = first.fingerprint == null ? once.fingerprint() : first.fingerprint;
+        if (first.incarnation == session.incarnation
+                && earlier.own() != once.fingerprint().own()) {
+            return REUSED;
+        }
+        List<Mention> mentions = new ArrayList<>(once.fingerprint().mentions());
+        earlier.mentions().forEach(mention -> mentions.add(new Mention(-mention.place(), mention.name())));
+        Fingerprint difference =
+                reduce(session.id, new Fingerprint(once.fingerprint().sum() - earlier.sum(), 0, mentions));
+        long[] awaited = difference.names();
+        if (awaited.length > 0) {
+            long resolver = store.fresh(Names.Kind.RESOLVER);
+            protocol.sending.makePromise(session.id, once.result(), resolver);
+            protocol.unseen.markResult(protocol.clists.use(session.id, once.result()));
+            Encoder out = new Encoder();
+            difference.write(out);
+            Value comparison = new Value(out.finish(), with(promisesOf(once.fingerprint()), resolver, first.result));
+            continuations.add(
+                    session.id,
+                    new Act.Await(
+                            store.fresh(Names.Kind.RECORD),
+                            Names.NONE,
+                            comparison,
+                            awaited,
+                            awaited.length,
+                            Act.Await.NEVER),
+                    null);
+            return null;
+        }
+        Outcome.Failure refusal = verdict(session.id, difference, promisesOf(once.fingerprint()));
+        if (refusal == null) {
+            protocol.sending.makeAlias(session.id, once.result(), first.result);
+        }
+        return refusal;
+    }
+
+    /** Forgets a key whose time is up, or ends a comparison whose promises have settled. */
+    void resume(long session, Continuation step) {
+        long[] names = step.message.references();
+        if (names.length == 0) {
+            heap.put(session, session, step.message.bytes(), null);
+            return;
+        }
+        Fingerprint difference = reduce(session, Decoder.whole(step.message.bytes(), Fingerprint::read));
+        Outcome.Failure refusal = verdict(session, difference, Arrays.copyOfRange(names, 2, names.length));
+        protocol.sending.resolve(session, names[0], refusal == null ? new Outcome.Reference(names[1]) : refusal);
+    }
+
+    /** If a promise of the later request has failed, nobody can say that the first request was another. */
+    private Outcome.@Nullable Failure verdict(long session, Fingerprint difference, long[] promises) {
+        if (difference.sum() == 0) {
+            return null;
+        }
+        for (long promise : promises) {
+            if (outcome(session, promise) instanceof Outcome.Failure failure) {
+                return failure.asUnknown();
+            }
+        }
+        return REUSED;
+    }
+
+    /** Folds in all references but the unsettled promises, and drops those that cancel out. */
+    private Fingerprint reduce(long session, Fingerprint fingerprint) {
+        long sum = fingerprint.sum();
+        Map<Long, Long> unsettled = new LinkedHashMap<>();
+        for (Mention mention : fingerprint.mentions()) {
+            Outcome outcome = outcome(session, mention.name());
+            if (outcome == null) {
+                unsettled.merge(mention.name(), mention.place(), Long::sum);
+            } else {
+                sum += Fingerprint.term(mention.place(), identity(outcome));
+            }
+        }
+        return new Fingerprint(
+                sum,
+                fingerprint.own(),
+                unsettled.entrySet().stream()
+                        .filter(promise -> promise.getValue() != 0)
+                        .map(promise -> new Mention(promise.getValue(), promise.getKey()))
+                        .toList());
+    }
+
+    private @Nullable Outcome outcome(long session, long name) {
+        if (!Names.isPromise(name)) {
+            return new Outcome.Reference(name);
+        }
+        Entry entry = protocol.clists.peek(session, name);
+        return entry == null ? null : entry.outcome();
+    }
+
+    private static long identity(Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Reference(long object) -> object;
+            case Outcome.Data(Value value) ->
+                Arrays.stream(value.references()).reduce(Fingerprint.hash(value.bytes()), Fingerprint::mix);
+            case Outcome.Failure failure -> Fingerprint.hash(failure.type().getBytes(StandardCharsets.UTF_8));
+        };
+    }
+
+    private static long[] promisesOf(Fingerprint fingerprint) {
+        return Arrays.stream(fingerprint.names()).filter(Names::isPromise).toArray();
+    }
+
+    private static long[] with(long[] names, long... first) {
+        return LongStream.concat(Arrays.stream(first), Arrays.stream(names)).toArray();
+    }
+}

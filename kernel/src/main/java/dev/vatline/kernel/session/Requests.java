@@ -1,0 +1,239 @@
+package dev.vatline.kernel.session;
+
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.Caps;
+import dev.vatline.kernel.Observer;
+import dev.vatline.kernel.frame.Charge;
+import dev.vatline.kernel.order.Actor;
+import dev.vatline.kernel.order.Debt;
+import dev.vatline.kernel.order.Entry;
+import dev.vatline.kernel.order.Export;
+import dev.vatline.kernel.order.Protocol;
+import dev.vatline.kernel.turn.Errors;
+import dev.vatline.kernel.vat.Effects;
+import dev.vatline.kernel.vat.Rules;
+import dev.vatline.kernel.vat.Vat;
+import dev.vatline.kernel.vat.Vats;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
+import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.Principal;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a client's requests. Each is one turn of its session's vat: all of its acts take effect, or none. */
+public final class Requests {
+
+    private final Caps caps;
+    private final Vats vats;
+    private final Effects effects;
+    private final Sessions sessions;
+    private final Events events;
+    private final OpenCalls openCalls;
+    private final SessionRows rows;
+    private final IdempotencyKeys keys;
+    private final Protocol protocol;
+    public Observer observer = Observer.NONE;
+
+    public Requests(
+            Caps caps,
+            Vats vats,
+            Effects effects,
+            Sessions sessions,
+            Events events,
+            OpenCalls openCalls,
+            SessionRows rows,
+            IdempotencyKeys keys,
+            Protocol protocol) {
+
+        this.caps = caps;
+        this.vats = vats;
+        this.effects = effects;
+        this.sessions = sessions;
+        this.events = events;
+        this.openCalls = openCalls;
+        this.rows = rows;
+        this.keys = keys;
+        this.protocol = protocol;
+    }
+
+    /** The most that a client may send before its request is looked at. */
+    int mostBytes() {
+        return caps.packetBytes();
+    }
+
+    /** Why a client must be cut instead of running a request, or null. A request that sends nothing needs no room. */
+    Outcome.@Nullable Failure cut(Session session, FromClient.Request request) {
+        String source = "this client's session";
+        if (Math.max(session.keptNames, session.events.length() - Events.WINDOW_EVENTS) > caps.clientReferences()) {
+            return Errors.connectionCut(
+                    source, "its references and unread events", Long.toString(caps.clientReferences()));
+        }
+        if (session.eventBytes + vats.edit(session.id).answerBytes > caps.hardBytes()) {
+            return Errors.connectionCut(source, "the results that it has not read", caps.hardBytes() + " bytes");
+        }
+        return sends(request) ? protocol.connections.refusal(session.id, Charge.SESSION) : null;
+    }
+
+    private static boolean sends(FromClient.Request request) {
+        for (Act act : request.acts()) {
+            if (act instanceof Act.Send) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Runs a request, and returns what the client owes for it. */
+    Debt run(Session session, Principal principal, FromClient.Request request) {
+        Trace trace = sends(request) ? observer.requested(vats.edit(session.id).name, request.trace()) : null;
+        Actor actor = Actor.ofRequest(session.id, trace, principal.grant());
+        FromClient.Once once = request.once();
+        Outcome.Failure breach = Rules.check(caps, actor, new Rights(session), request.acts(), Outcome.Data.NOTHING);
+        if (breach == null && once != null) {
+            breach = check(session, once, request.acts());
+        }
+        IdempotencyKeys.First first = once == null ? null : keys.find(session, once.key());
+        if (once != null && first != null) {
+            breach = breach == null ? keys.repeat(session, once, first) : breach.asUnknown();
+        }
+        if (breach != null) {
+            events.add(session, new Event.Refused(request.sequence(), breach));
+        } else if (once != null && first != null) {
+            keep(session, once.result());
+        } else {
+            effects.apply(actor, request.acts(), Outcome.Data.NOTHING, null);
+            apply(session, request.acts());
+            if (once != null) {
+                keys.remember(session, once);
+            }
+        }
+        request.acts().forEach(act -> spend(session, act));
+        if (session.lastSerial >= session.nextLease) {
+            sessions.renewLease(session);
+        }
+        session.savedRequest = request.sequence();
+        events.noteNews(session.id);
+        protocol.router.endStep();
+        return actor.debt();
+    }
+
+    private void apply(Session session, List<Act> acts) {
+        Map<Long, Long> undecided = new HashMap<>();
+        boolean hasSettled = false;
+        for (Act act : acts) {
+            switch (act) {
+                case Act.MakePromise(long promise, long resolver) -> undecided.put(resolver, promise);
+                case Act.Resolve(long resolver, Outcome outcome) -> {
+                    Long promise = undecided.remove(resolver);
+                    if (promise != null && outcome instanceof Outcome.Reference(long name) && !Names.isPromise(name)) {
+                        protocol.shortening.settleOwn(session.id, promise, name);
+                        hasSettled = true;
+                    }
+                }
+                case Act.Keep(long name) -> keep(session, name);
+                case Act.Release release -> events.release(session, release);
+                case Act.Publish(String label, long object) -> rows.publish(session, label, object);
+                case Act.Answer(long call, Outcome outcome) -> {
+                    openCalls.answer(session, call, outcome);
+                    sessions.wake(session);
+                }
+                case Act.Common _, Act.OfVat _ -> {}
+            }
+        }
+        if (hasSettled) {
+            // The client must hear of it before it gets a call that came through it.
+            Vat vat = vats.edit(session.id);
+            vat.noticesFirst = vat.notices.tail();
+        }
+    }
+
+    private void keep(Session session, long name) {
+        Entry entry = events.keep(session, name);
+        if (entry.kept == 1 && entry.outcome() != null) {
+            vats.notice(session.id, name);
+        }
+    }
+
+    private Outcome.@Nullable Failure check(Session session, FromClient.Once once, List<Act> acts) {
+        if (once.key().length() > Limits.KEY_BYTES) {
+            return Errors.overLimit("an idempotency key's length", once.key().length(), Limits.KEY_BYTES);
+        }
+        if (Arrays.stream(once.fingerprint().names())
+                .anyMatch(name -> Names.isPromise(name) && events.kept(session, name) == 0)) {
+            return Errors.illegalAct("a fingerprint mentions a promise that the client does not hold");
+        }
+        boolean isMade =
+                acts.stream().flatMapToLong(act -> Arrays.stream(made(act))).anyMatch(name -> name == once.result());
+        List<Act> counts = acts.stream()
+                .filter(act -> act instanceof Act.Keep || act instanceof Act.Release)
+                .toList();
+        return isMade && Names.isPromise(once.result()) && counts.equals(List.of(new Act.Keep(once.result())))
+                ? null
+                : Errors.illegalAct("an idempotent request must make its result, and keep that and nothing else");
+    }
+
+    /** A name is used up even by a request that was refused, so the client's leases move on in step with the kernel's. */
+    private void spend(Session session, Act act) {
+        for (long name : made(act)) {
+            if (Names.maker(name) == session.maker && session.isLeased(Names.serial(name))) {
+                session.lastSerial = Math.max(session.lastSerial, Names.serial(name));
+            }
+        }
+    }
+
+    private static long[] made(Act act) {
+        return switch (act) {
+            case Act.Send send -> new long[] {send.result()};
+            case Act.MakeObject(long object) -> new long[] {object};
+            case Act.AwaitRoom await -> new long[] {await.promise()};
+            case Act.MakePromise(long promise, long resolver) -> new long[] {promise, resolver};
+            default -> new long[0];
+        };
+    }
+
+    private final class Rights implements Rules.Rights {
+        private final Session session;
+
+        Rights(Session session) {
+            this.session = session;
+        }
+
+        @Override
+        public boolean isFresh(long name) {
+            return Names.maker(name) == session.maker
+                    && Names.serial(name) > session.lastSerial
+                    && session.isLeased(Names.serial(name));
+        }
+
+        @Override
+        public boolean holds(long name) {
+            return events.kept(session, name) > 0 || isOwn(name);
+        }
+
+        @Override
+        public @Nullable String objection(Act.OfClient act) {
+            return switch (act) {
+                case Act.Answer answer
+                when !openCalls.isDelivered(session, answer.call()) -> "there is no such call to answer";
+                case Act.Publish(String _, long object)
+                when object != Names.NONE
+                        && !isOwn(object)
+                        && !(isFresh(object) && Names.kind(object) == Names.Kind.OBJECT) ->
+                    "only the client's own objects can be published";
+                default -> null;
+            };
+        }
+
+        private boolean isOwn(long name) {
+            Export export = protocol.exports.find(name);
+            return export != null && export.vat() == session.id;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.vatline.kernel.session;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.store.Span;
+
+/** What is stored of a client's session, beside its vat. An incarnation is one client process's time in it. */
+public final class Session {
+    /** A client can make two names in each act of a request. */
+    static final int LEASE_SERIALS = 1 << 18;
+
+    public final long id;
+    public final byte[] nameKey;
+    public final boolean isLasting;
+
+    /** Counts up whenever an incarnation starts or ends, so that what an earlier one kept can be told apart. */
+    long epoch;
+
+    boolean hasIncarnation;
+    long incarnation;
+    long savedRequest;
+
+    /** The first serial of the lease in use, and of the next. */
+    long lease;
+
+    long nextLease;
+
+    /** The kernel's number that this incarnation puts in the names that it makes. It stays when that kernel is merged into another. */
+    int maker;
+
+    long lastSerial;
+
+    /** Event number n is at index n - 1. */
+    public Span events = new Span();
+
+    long eventBytes;
+
+    /** Where the search for what earlier incarnations kept has got to in the c-list, or none. */
+    long sweepFrom = Names.NONE;
+
+    /** How many different names this incarnation holds. */
+    long keptNames;
+
+    public long openCalls;
+
+    /** The open calls up to this one have been given to this incarnation. */
+    public long lastDelivered = Names.NONE;
+
+    long deliveredCalls;
+    long deliveredBytes;
+
+    /** Whether it had a connection when that was last looked at. */
+    public boolean wasConnected;
+
+    public long alarmMillis;
+
+    Session(long id, byte[] nameKey, boolean isLasting) {
+        this.id = id;
+        maker = Names.maker(id);
+        this.nameKey = nameKey;
+        this.isLasting = isLasting;
+    }
+
+    /** How long it outlives its connection. */
+    long lifetimeMillis(Settings settings) {
+        return isLasting ? settings.lastingSessionMillis() : settings.sessionMillis();
+    }
+
+    boolean isLeased(long serial) {
+        return (serial >= lease && serial < lease + LEASE_SERIALS)
+                || (serial >= nextLease && serial < nextLease + LEASE_SERIALS);
+    }
+
+    void write(Encoder out) {
+        out.name(id)
+                .bytes(nameKey)
+                .flag(isLasting)
+                .number(epoch)
+                .flag(hasIncarnation)
+                .number(incarnation);
+        out.number(savedRequest).number(lease).number(nextLease).number(lastSerial);
+        events.write(out);
+        out.number(eventBytes)
+                .name(sweepFrom)
+                .number(openCalls)
+                .name(lastDelivered)
+                .number(deliveredCalls);
+        out.number(deliveredBytes).flag(wasConnected).number(alarmMillis).number(keptNames);
+        if (maker != Names.maker(id)) {
+            out.number(maker);
+        }
+    }
+
+    public static Session read(Decoder in) {
+        Session session = new Session(in.name(), in.bytes(), in.flag());
+        session.epoch = in.number();
+        session.hasIncarnation = in.flag();
+        session.incarnation = in.number();
+        session.savedRequest = in.number();
+        session.lease = in.number();
+        session.nextLease = in.number();
+        session.lastSerial = in.number();
+        session.events = Span.read(in);
+        session.eventBytes = in.number();
+        session.sweepFrom = in.name();
+        session.openCalls = in.number();
+        session.lastDelivered = in.name();
+        session.deliveredCalls = in.number();
+        session.deliveredBytes = in.number();
+        session.wasConnected = in.flag();
+        session.alarmMillis = in.number();
+        session.keptNames = in.number();
+        session.maker = in.remaining() > 0 ? in.count() : session.maker;
+        return session;
+    }
+}

@@ -1,0 +1,47 @@
+package dev.vatline.kernel.session;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.vat.Heap;
+import dev.vatline.wire.Value;
+import dev.vatline.wire.session.Event;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** What a session remembers across its incarnations: published objects, and the rows of its {@link IdempotencyKeys}. */
+public final class SessionRows {
+    private static final byte LABEL = 1;
+    static final byte ONCE = 2;
+
+    private final Heap heap;
+
+    public SessionRows(Heap heap) {
+        this.heap = heap;
+    }
+
+    void publish(Session session, String label, long object) {
+        heap.put(session.id, session.id, key(LABEL, label), object == Names.NONE ? null : mentioning(object));
+    }
+
+    List<Event> published(Session session) {
+        return heap.rows(session.id, new byte[] {LABEL}, new byte[] {LABEL + 1}, Integer.MAX_VALUE, false).stream()
+                .<Event>map(row -> new Event.Published(
+                        new String(row.key(), 1, row.key().length - 1, StandardCharsets.UTF_8),
+                        row.value().references()[0]))
+                .toList();
+    }
+
+    /** Removes some of its rows, and returns whether there may be more. */
+    boolean remove(Session session) {
+        return heap.removeRows(session.id, session.id);
+    }
+
+    private static Value mentioning(long name) {
+        return new Value(Value.EMPTY.bytes(), new long[] {name});
+    }
+
+    static byte[] key(byte kind, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(1 + bytes.length).put(kind).put(bytes).array();
+    }
+}

@@ -1,0 +1,305 @@
+package dev.vatline.kernel.session;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.frame.Call;
+import dev.vatline.kernel.order.Mail;
+import dev.vatline.kernel.store.Alarms;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Span;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import dev.vatline.kernel.stream.Successors;
+import dev.vatline.kernel.vat.Continuation;
+import dev.vatline.kernel.vat.Vat;
+import dev.vatline.kernel.vat.Vats;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.session.Event;
+import dev.vatline.wire.session.FromClient;
+import dev.vatline.wire.session.Principal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The life of clients' sessions: starting, taking over, leaving, expiring, and their part in their vats' steps. */
+public final class Sessions {
+
+    public final Partings partings;
+
+    private final Store store;
+    private final Settings settings;
+    private final Vats vats;
+    private final Alarms alarms;
+    private final Events events;
+    private final OpenCalls openCalls;
+    private final SessionRows rows;
+    private final IdempotencyKeys keys;
+    private final Successors successors;
+
+    private final Table<Session> sessions;
+
+    /** The connection that each session is attached to. A new leader starts with none. */
+    private final Map<Long, Attachment> attachments = new HashMap<>();
+
+    public Sessions(
+            Store store,
+            Settings settings,
+            Vats vats,
+            Alarms alarms,
+            Events events,
+            OpenCalls openCalls,
+            SessionRows rows,
+            IdempotencyKeys keys,
+            Successors successors) {
+        this.successors = successors;
+        this.store = store;
+        this.settings = settings;
+        this.vats = vats;
+        this.alarms = alarms;
+        this.events = events;
+        this.openCalls = openCalls;
+        this.rows = rows;
+        this.keys = keys;
+
+        partings = new Partings(store, settings, alarms);
+        sessions = store.table(Space.SESSIONS, Session::write, Session::read);
+    }
+
+    Session edit(long id) {
+        return Objects.requireNonNull(sessions.edit(id, 0));
+    }
+
+    public Session peek(long id) {
+        return Objects.requireNonNull(sessions.peek(id, 0));
+    }
+
+    @Nullable
+    Session find(Principal principal, FromClient.Attach attach) {
+        byte[] id = store.rows().get(nameKey(principal, attach));
+        return id == null ? null : edit(Decoder.whole(id, Decoder::name));
+    }
+
+    Session add(Principal principal, FromClient.Attach attach) {
+        long id = vats.add(new Vat(store.fresh(Names.Kind.RECORD), attach.session(), "", true)).id;
+        byte[] nameKey = nameKey(principal, attach);
+        store.rowsToChange().insert(nameKey, new Encoder().name(id).finish());
+        return sessions.add(id, 0, new Session(id, nameKey, attach.lasting()));
+    }
+
+    /** Starts an incarnation, in place of any other. */
+    void begin(Session session, long incarnation) {
+        finish(session);
+        session.hasIncarnation = true;
+        session.incarnation = incarnation;
+        session.maker = store.kernel();
+        rows.published(session).forEach(event -> events.add(session, event));
+        renewLease(session);
+        renewLease(session);
+    }
+
+    void renewLease(Session session) {
+        session.lease = session.nextLease;
+        session.nextLease = store.takeSerials(Session.LEASE_SERIALS);
+        events.add(session, new Event.Lease(session.nextLease, Session.LEASE_SERIALS));
+    }
+
+    /** Ends the incarnation, and the session too unless it is lasting. */
+    void leave(Session session) {
+        if (session.isLasting) {
+            finish(session);
+        } else {
+            end(session);
+        }
+    }
+
+    /** Ends every incarnation. Each lasting session gets a whole lifetime, from now, to be taken up in. */
+    void leaveAll() {
+        for (Key key : sessions.allKeys()) {
+            Session session = edit(key.major());
+            if (session.hasIncarnation) {
+                leave(session);
+            }
+            if (session.isLasting && isNamed(session)) {
+                watch(session, false);
+            }
+        }
+    }
+
+    @Nullable
+    public Attachment attachment(long id) {
+        return attachments.get(id);
+    }
+
+    void connect(Session session, Attachment attachment) {
+        attachments.put(session.id, attachment);
+        watch(session, true);
+        wake(session);
+    }
+
+    void disconnect(long id) {
+        attachments.remove(id);
+        watch(edit(id), false);
+    }
+
+    /** Gives each session that had a connection to an earlier leader a whole lifetime from now. */
+    void restartLifetimes() {
+        for (Key key : sessions.allKeys()) {
+            if (peek(key.major()).wasConnected && vats.isOpen(key.major())) {
+                watch(edit(key.major()), false);
+            }
+        }
+    }
+
+    /** Whether the sessions have gone to this kernel's heir. */
+    boolean haveLeft() {
+        return successors.isPassingOn();
+    }
+
+    void wake(Session session) {
+        vats.wake(vats.edit(session.id));
+    }
+
+    /** A session ends a lifetime after its last connection. One to an earlier leader lasted until this one began. */
+    public void expire(long id) {
+        Session session = edit(id);
+        if (attachments.containsKey(id)) {
+            watch(session, true);
+        } else if (session.wasConnected) {
+            watch(session, false, store.openedMillis());
+        } else {
+            end(session);
+        }
+    }
+
+    /** Does a step of the session's own work, and returns false if there was none. */
+    public boolean step(long id) {
+        if (peek(id).sweepFrom != Names.NONE) {
+            events.sweep(edit(id));
+        } else if (openCalls.isBehind(peek(id))) {
+            openCalls.catchUp(edit(id));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    public boolean hasRoom(long id) {
+        return events.hasRoom(peek(id));
+    }
+
+    /** Tells the client of a promise that has settled, if it still holds it. */
+    public void tell(long id, long promise, Outcome outcome, boolean isThroughOthers) {
+        Session session = edit(id);
+        if (events.kept(session, promise) == 0) {
+            return;
+        }
+        long number = session.events.tail() + 1;
+        events.give(
+                session,
+                outcome.references(),
+                following -> new Event.Told(promise, outcome, following, isThroughOthers));
+        Attachment attachment = attachments.get(id);
+        // The events that follow it tell of promises that this kernel may have settled itself.
+        if (attachment != null && session.events.tail() == number && isCertain(attachment, promise, outcome)) {
+            attachment.certainEvents.add(number);
+        }
+    }
+
+    /** Notes an answer that cannot be taken back. The session tells of it before it reads more mail. */
+    public void noteCertain(long id, Mail.Told answer) {
+        Attachment attachment = attachments.get(id);
+        if (attachment != null) {
+            attachment.certainAnswer = answer;
+        }
+    }
+
+    /** Runs a step that an idempotency key saved. */
+    public void resume(long id, Continuation step) {
+        keys.resume(id, step);
+    }
+
+    public void deliver(long id, Call call) {
+        openCalls.add(edit(id), call);
+    }
+
+    public void collected(long id, long object) {
+        events.add(edit(id), new Event.Collected(object));
+    }
+
+    /** Removes some of an ended session's own rows, and returns false if there were none left. */
+    public boolean dismantle(long id) {
+        Session session = sessions.edit(id, 0);
+        if (session == null) {
+            return false;
+        }
+        if (session.openCalls > 0) {
+            openCalls.abandon(session);
+        } else if (!rows.remove(session)) {
+            sessions.remove(id, 0);
+        }
+        return true;
+    }
+
+    /** A promise for an object here can also settle by way of a call on it, so the next leader may tell it differently. */
+    private boolean isCertain(Attachment attachment, long promise, Outcome outcome) {
+        Mail.Told answer = attachment.certainAnswer;
+        attachment.certainAnswer = null;
+        return answer != null
+                && answer.promise() == promise
+                && answer.answer().outcome().equals(outcome)
+                && !(outcome instanceof Outcome.Reference(long object)
+                        && successors.of(Names.maker(object)) == store.kernel());
+    }
+
+    /** A session that has ended keeps its row for a while, but not its name. */
+    private boolean isNamed(Session session) {
+        byte[] id = store.rows().get(session.nameKey);
+        return id != null && Decoder.whole(id, Decoder::name) == session.id;
+    }
+
+    private void finish(Session session) {
+        events.acknowledge(session, Long.MAX_VALUE);
+        session.events = new Span();
+        session.sweepFrom = session.epoch++ == 0 ? Names.NONE : 1;
+        session.hasIncarnation = false;
+        session.savedRequest = 0;
+        session.keptNames = 0;
+        session.lastDelivered = Names.NONE;
+        session.deliveredCalls = 0;
+        session.deliveredBytes = 0;
+        wake(session);
+    }
+
+    private void end(Session session) {
+        finish(session);
+        alarms.cancel(session.alarmMillis, session.id);
+        if (isNamed(session)) {
+            store.rowsToChange().delete(session.nameKey);
+        }
+        vats.end(session.id);
+    }
+
+    private void watch(Session session, boolean isConnected) {
+        watch(session, isConnected, store.timeMillis());
+    }
+
+    private void watch(Session session, boolean isConnected, long sinceMillis) {
+        alarms.cancel(session.alarmMillis, session.id);
+        session.wasConnected = isConnected;
+        session.alarmMillis = sinceMillis + session.lifetimeMillis(settings);
+        alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, session.id, session.id, 0));
+    }
+
+    static byte[] nameKey(Principal principal, FromClient.Attach attach) {
+        return new Encoder()
+                .tag(Space.SESSION_NAMES.code())
+                .text(principal.name())
+                .flag(attach.lasting())
+                .text(attach.session())
+                .finish();
+    }
+}

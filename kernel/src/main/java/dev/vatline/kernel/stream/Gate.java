@@ -1,0 +1,327 @@
+package dev.vatline.kernel.stream;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.flow.Grants;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MoveFrame;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a frame pass once everything in its {@code after} has passed, and parks it until then. A parked frame holds up
+ * only the frames that name it. A position has passed if it has arrived and is not parked, so no record
+ * is kept of delivered frames.
+ */
+public final class Gate {
+    private static final int FOR_POSITION = 0;
+    private static final int FOR_SEAM = 1;
+    private static final int FOR_LATER = 2;
+    private static final int FOR_RELAY = 3;
+
+    /** What {@code nextKernel} says of a frame that is not for an object. */
+    public static final int NOT_FOR_OBJECT = -1;
+
+    /** How far the link from one kernel has got. */
+    static final class Arrivals {
+        /** The highest that has arrived. Some before it may be in {@link Gaps}. */
+        long received;
+
+        long parked;
+
+        /** No frame before this one is parked. */
+        long lowestParked;
+
+        void write(Encoder out) {
+            out.number(received).number(parked);
+        }
+
+        static Arrivals read(Decoder in) {
+            Arrivals arrivals = new Arrivals();
+            arrivals.received = in.number();
+            arrivals.parked = in.number();
+            return arrivals;
+        }
+    }
+
+    /** A parked frame, and the position of the one that was parked before it for the same obstacle. */
+    record Parked(Envelope envelope, long next, Fact.Obstacle obstacle) {
+        void write(Encoder out) {
+            envelope.write(out.name(envelope.position()));
+            out.name(next).name(obstacle.subject()).flag(obstacle.isSeam()).number(obstacle.sinceMillis());
+        }
+
+        static Parked read(int kernel, Decoder in) {
+            return new Parked(
+                    Envelope.read(kernel, in.name(), in),
+                    in.name(),
+                    new Fact.Obstacle(in.name(), in.flag(), in.number()));
+        }
+    }
+
+    private final Store store;
+    private final Agenda agenda;
+    private final Seams seams;
+    private final Abandonments abandonments;
+    private final ToIntFunction<Frame> nextKernel;
+    private final Gaps gaps;
+    private final Table<Arrivals> arrivals;
+    private final Table<Parked> parked;
+    private final Table<Long> obstacles;
+
+    /** How many tasks for the gate this leader has put on the agenda and not yet run. */
+    private long releases;
+
+    /** {@code nextKernel} says where a frame for an object goes from here: this kernel, if its vat is here. */
+    public Gate(Store store, ToIntFunction<Frame> nextKernel, Agenda agenda, Seams seams, Abandonments abandonments) {
+        this.abandonments = abandonments;
+        this.store = store;
+        this.agenda = agenda;
+        this.seams = seams;
+        this.nextKernel = nextKernel;
+        gaps = new Gaps(store);
+        arrivals = store.table(Space.ARRIVALS, Arrivals::write, Arrivals::read);
+        obstacles = store.table(Space.OBSTACLES, (position, out) -> out.name(position), Decoder::name);
+        parked = store.table(Space.PARKED, Parked::write, in -> Parked.read(store.kernel(), in));
+    }
+
+    /** Takes a frame that has not come before. Returns whether it passes, and then it must be acted on at once. */
+    public boolean arrive(Envelope envelope) {
+        Arrivals link = arrivals.editOrAdd(Position.sender(envelope.position()), 0, Arrivals::new);
+        boolean passes = tryToPass(envelope, link);
+        long position = envelope.position();
+        long next = Position.of(Position.sender(position), link.received + 1);
+        if (gaps.covers(position, position)) {
+            gaps.fill(position);
+        } else if (position >= next) {
+            if (position > next) {
+                gaps.add(next, position - 1);
+            }
+            link.received = Position.sequence(position);
+        }
+        return passes;
+    }
+
+    /** Takes the next frame of a link, and parks it for a later step whether it could pass or not. */
+    public void postpone(Envelope envelope) {
+        Arrivals link = arrivals.editOrAdd(Position.sender(envelope.position()), 0, Arrivals::new);
+        park(envelope, link, envelope.position(), FOR_LATER);
+        link.received = Position.sequence(envelope.position());
+        schedule(Agenda.Kind.POSTPONED, envelope.position());
+    }
+
+    /** Does one step of an agenda's task. Returns a frame if it now passes, and then it must be acted on at once. */
+    public @Nullable Envelope release(Agenda.Task task) {
+        releases = Math.max(0, releases - 1);
+        int kind = switch (task.kind()) {
+            case SEAM -> FOR_SEAM;
+            case POSTPONED -> FOR_LATER;
+            case RELAY -> FOR_RELAY;
+            default -> FOR_POSITION;
+        };
+        Long position = obstacles.remove(task.subject(), kind);
+        if (position == null) {
+            return null;
+        }
+        Parked frame = Objects.requireNonNull(parked.remove(position, 0));
+        if (frame.next != Position.NONE) {
+            obstacles.add(task.subject(), kind, frame.next);
+            schedule(task.kind(), task.subject());
+        }
+        Arrivals link = Objects.requireNonNull(arrivals.edit(Position.sender(position), 0));
+        link.parked--;
+        return tryToPass(frame.envelope, link) ? frame.envelope : null;
+    }
+
+    /** Keeps the position of a frame that has just left the gate from having passed, until {@link #endRelay}. */
+    public void holdRelayed(long position, MoveFrame.Relayed relayed) {
+        Envelope standIn = new Envelope(store.kernel(), position, Fence.NONE, SendQueue.SHARED);
+        standIn.fill(relayed);
+        Fact.Obstacle obstacle = new Fact.Obstacle(position, false, store.timeMillis());
+        if (parked.put(position, 0, new Parked(standIn, Position.NONE, obstacle)) == null) {
+            countParked(Objects.requireNonNull(arrivals.edit(Position.sender(position), 0)), position);
+        }
+    }
+
+    public MoveFrame.Relayed endRelay(long position) {
+        Parked standIn = Objects.requireNonNull(parked.remove(position, 0));
+        Objects.requireNonNull(arrivals.edit(Position.sender(position), 0)).parked--;
+        if (obstacles.peek(position, FOR_RELAY) != null) {
+            schedule(Agenda.Kind.RELAY, position);
+        }
+        return (MoveFrame.Relayed) standIn.envelope.frame();
+    }
+
+    /** The positions that wait for word from a kernel that their frames were relayed to. */
+    public long[] relayedTo(int kernel) {
+        return parked.allKeys().stream()
+                .mapToLong(Key::major)
+                .filter(position -> {
+                    MoveFrame.Relayed relayed = relayed(position);
+                    return relayed != null && relayed.kernel() == kernel;
+                })
+                .toArray();
+    }
+
+    /** What a frame that has just left the gate must follow, at the kernel that it is relayed to. */
+    public long[] relayedFence(Envelope envelope) {
+        return Arrays.stream(envelope.after())
+                .mapToObj(this::relayed)
+                .filter(Objects::nonNull)
+                .mapToLong(MoveFrame.Relayed::position)
+                .toArray();
+    }
+
+    /** About how many parked frames wait only for their turn, and not for a frame that has yet to come. */
+    long movingFrames() {
+        return Math.min(parked.size(), releases * Grants.FRAMES_PER_RELEASE);
+    }
+
+    long parkedFrames(int sender) {
+        Arrivals link = arrivals.peek(sender, 0);
+        return link == null ? 0 : link.parked;
+    }
+
+    boolean hasPassed(long position) {
+        Arrivals link = arrivals.peek(Position.sender(position), 0);
+        if (link == null) {
+            return position == Position.NONE;
+        }
+        return Position.sequence(position) <= link.received
+                && !gaps.covers(position, position)
+                && (link.parked == 0 || parked.peek(position, 0) == null);
+    }
+
+    /** Whether a position on a link into this kernel will never pass. */
+    boolean isLostOrStranded(long position) {
+        return isLost(position) || abandonments.isStranded(store.kernel(), position);
+    }
+
+    /** Strands the frames that wait for what an abandoned kernel never delivered, now and from now on. */
+    void giveUpOn(int kernel) {
+        abandonments.put(kernel, true);
+        Key from = new Key(Position.of(kernel, 0), 0);
+        for (Key key : obstacles.keys(from, new Key(Position.last(kernel), 0), Integer.MAX_VALUE)) {
+            if (key.minor() == FOR_POSITION && isLost(key.major())) {
+                schedule(Agenda.Kind.POSITION, key.major());
+            }
+        }
+    }
+
+    private boolean isLost(long position) {
+        int sender = Position.sender(position);
+        long sequence = Position.sequence(position);
+        return abandonments.isRepaired(sender) && sequence > 0 && lacks(sender, sequence, sequence);
+    }
+
+    /** As {@link #passed}, but short of any stranded frame whose sender may not know of that yet. */
+    long reportedPassed(int sender) {
+        return Math.min(passed(sender), abandonments.reportable(sender));
+    }
+
+    /** Whether none of a kernel's frames from {@code first} to {@code last} has come. */
+    boolean lacks(int sender, long first, long last) {
+        return first > highest(sender) || gaps.covers(Position.of(sender, first), Position.of(sender, last));
+    }
+
+    /** Every frame from a kernel up to this sequence number has come. */
+    long received(int sender) {
+        return gaps.firstMissing(sender, highest(sender) + 1) - 1;
+    }
+
+    /** No frame from a kernel after this sequence number has come. */
+    long highest(int sender) {
+        Arrivals link = arrivals.peek(sender, 0);
+        return link == null ? 0 : link.received;
+    }
+
+    /** Every frame from a kernel up to this sequence number has passed. */
+    long passed(int sender) {
+        Arrivals link = arrivals.peek(sender, 0);
+        if (link == null || link.parked == 0) {
+            return received(sender);
+        }
+        long lowest = Position.of(sender, link.lowestParked);
+        if (parked.peek(lowest, 0) == null) {
+            Key end = new Key(Position.of(sender, link.received + 1), 0);
+            link.lowestParked = Position.sequence(
+                    parked.keys(new Key(lowest, 0), end, 1).getFirst().major());
+        }
+        return Math.min(link.lowestParked - 1, received(sender));
+    }
+
+    private void schedule(Agenda.Kind kind, long subject) {
+        releases++;
+        agenda.add(kind, subject);
+    }
+
+    private boolean tryToPass(Envelope envelope, Arrivals link) {
+        long obstacle = firstUnpassed(envelope);
+        if (obstacle != Position.NONE) {
+            park(envelope, link, obstacle, relayed(obstacle) == null ? FOR_POSITION : FOR_RELAY);
+            return false;
+        }
+        if (MoveFrame.inside(envelope.frame()) instanceof Frame.Splice splice
+                && nextKernel.applyAsInt(envelope.frame()) == store.kernel()
+                && !seams.admits(splice, envelope)) {
+            park(envelope, link, splice.ticket(), FOR_SEAM);
+            return false;
+        }
+        if (!abandonments.isEmpty() && Arrays.stream(envelope.after()).anyMatch(this::isLostOrStranded)) {
+            envelope.strand();
+        }
+        if (obstacles.peek(envelope.position(), FOR_POSITION) != null) {
+            schedule(Agenda.Kind.POSITION, envelope.position());
+        }
+        return true;
+    }
+
+    private MoveFrame.@Nullable Relayed relayed(long position) {
+        Parked frame = parked.peek(position, 0);
+        return frame != null && frame.envelope.frame() instanceof MoveFrame.Relayed relayed ? relayed : null;
+    }
+
+    /** A relayed frame has been acted on here. It holds up only those for its object that would take another way. */
+    private boolean mayFollowRelayed(Frame frame, long position) {
+        MoveFrame.Relayed relayed = relayed(position);
+        if (relayed == null) {
+            return false;
+        }
+        int next = nextKernel.applyAsInt(frame);
+        return next == NOT_FOR_OBJECT || next == relayed.kernel();
+    }
+
+    private long firstUnpassed(Envelope envelope) {
+        for (long position : envelope.after()) {
+            if (!hasPassed(position) && !mayFollowRelayed(envelope.frame(), position) && !isLost(position)) {
+                return position;
+            }
+        }
+        return Position.NONE;
+    }
+
+    private void park(Envelope envelope, Arrivals link, long obstacle, int kind) {
+        Long next = obstacles.put(obstacle, kind, envelope.position());
+        parked.add(
+                envelope.position(),
+                0,
+                new Parked(
+                        envelope,
+                        next == null ? Position.NONE : next,
+                        new Fact.Obstacle(obstacle, kind == FOR_SEAM, store.timeMillis())));
+        countParked(link, envelope.position());
+    }
+
+    private static void countParked(Arrivals link, long position) {
+        link.parked++;
+        link.lowestParked = Math.min(link.lowestParked, Position.sequence(position));
+    }
+}

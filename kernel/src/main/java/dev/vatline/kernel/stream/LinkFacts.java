@@ -1,0 +1,37 @@
+package dev.vatline.kernel.stream;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Frames;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import java.util.List;
+
+/** The rows of links and of the gate, for an operator. */
+public final class LinkFacts {
+    private LinkFacts() {}
+
+    public static List<? extends Fact> read(int self, Links links, Space space, Key key, Decoder in) {
+        int peer = (int) key.major();
+        return switch (space) {
+            case LINKS -> {
+                Outbox.Marks marks = Outbox.Marks.read(in);
+                yield List.of(new Fact.Outgoing(
+                        peer, marks.sent() - marks.acknowledged(), marks.backlogBytes(), links.stalledMillis(peer)));
+            }
+            case ARRIVALS -> List.of(new Fact.Incoming(peer, links.received(peer)));
+            case OUTBOXES ->
+                links.open(peer, Bundle.read(in)).stream()
+                        .map(envelope ->
+                                Frames.at(space, peer, Position.sequence(envelope.position()), envelope.frame()))
+                        .toList();
+            case PARKED -> {
+                Gate.Parked parked = Gate.Parked.read(self, in);
+                yield List.of(Frames.at(
+                        space, Names.NONE, key.major(), parked.envelope().frame(), parked.obstacle()));
+            }
+            default -> List.of();
+        };
+    }
+}

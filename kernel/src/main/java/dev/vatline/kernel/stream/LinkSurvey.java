@@ -1,0 +1,94 @@
+package dev.vatline.kernel.stream;
+
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** What the links and gates of a consistent cut of the surviving kernels hold. */
+public final class LinkSurvey {
+    /** What a seam has had. */
+    public record SeamState(int kernel, boolean isClosed, boolean expectsSplice, boolean hasSpliced) {}
+
+    /** For each kernel, the abandoned ones, and whether it has given up on their lost frames. */
+    private final Map<Integer, Map<Integer, Boolean>> abandoned = new TreeMap<>();
+
+    /** The highest sequence number that has come, by receiver and sender. */
+    private final Map<Key, Long> highest = new HashMap<>();
+
+    /** Each gap's first position, by its receiver and its last. */
+    private final NavigableMap<Key, Long> gaps = new TreeMap<>();
+
+    private final List<Envelope> unacknowledged = new ArrayList<>();
+    private final List<Envelope> parked = new ArrayList<>();
+    private final Map<Long, SeamState> seams = new TreeMap<>();
+    private final Map<Integer, Set<Key>> stranded = new TreeMap<>();
+
+    public void read(int kernel, Rows rows) {
+        Map<Integer, Boolean> gone = abandoned.computeIfAbsent(kernel, _ -> new TreeMap<>());
+        Space.ABANDONED.forEach(rows, (key, in) -> gone.put((int) key.major(), in.flag()));
+        Set<Key> positions = stranded.computeIfAbsent(kernel, _ -> new TreeSet<>());
+        Space.STRANDED.forEach(rows, (key, _) -> positions.add(key));
+        Space.ARRIVALS.forEach(
+                rows, (key, in) -> highest.put(new Key(kernel, key.major()), Gate.Arrivals.read(in).received));
+        Space.GAPS.forEach(rows, (key, in) -> gaps.put(new Key(kernel, key.major()), in.name()));
+        Space.PARKED.forEach(
+                rows, (_, in) -> parked.add(Gate.Parked.read(kernel, in).envelope()));
+        Space.SEAMS.forEach(rows, (key, in) -> {
+            Seams.Seam seam = Seams.Seam.read(in);
+            seams.put(key.major(), new SeamState(kernel, seam.isClosed, seam.expectsSplice, seam.hasSpliced));
+        });
+
+        Space.OUTBOXES.forEach(rows, (key, in) -> {
+            int peer = (int) key.major();
+            if (!gone.containsKey(peer)) {
+                unacknowledged.addAll(Bundle.read(in).open(kernel, peer));
+            }
+        });
+    }
+
+    /** The kernels that one has abandoned, and whether it has given up on each one's lost frames. */
+    public Map<Integer, Boolean> abandonedBy(int kernel) {
+        return abandoned.getOrDefault(kernel, Map.of());
+    }
+
+    /** The frames that have been sent to a surviving kernel, and have not left its gate. */
+    public List<Envelope> underWay() {
+        return Stream.concat(
+                        parked.stream(),
+                        unacknowledged.stream().filter(frame -> !hasArrived(frame.receiver(), frame.position())))
+                .toList();
+    }
+
+    /** By their tickets. */
+    public Map<Long, SeamState> seams() {
+        return seams;
+    }
+
+    /** The stranded positions that a kernel remembers, each as its home and itself. */
+    public Set<Key> strandedAt(int kernel) {
+        return stranded.getOrDefault(kernel, Set.of());
+    }
+
+    /** Whether a position on a link into a surviving kernel will never pass. */
+    public boolean isLostOrStranded(int home, long position) {
+        return strandedAt(home).contains(new Key(home, position))
+                || (abandonedBy(home).containsKey(Position.sender(position)) && !hasArrived(home, position));
+    }
+
+    private boolean hasArrived(int receiver, long position) {
+        Map.Entry<Key, Long> gap = gaps.ceilingEntry(new Key(receiver, position));
+        boolean isInGap = gap != null && gap.getKey().major() == receiver && gap.getValue() <= position;
+        return !isInGap
+                && Position.sequence(position)
+                        <= highest.getOrDefault(new Key(receiver, Position.sender(position)), 0L);
+    }
+}

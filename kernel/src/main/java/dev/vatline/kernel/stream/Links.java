@@ -1,0 +1,449 @@
+package dev.vatline.kernel.stream;
+
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.LostHistoryException;
+import dev.vatline.kernel.Output;
+import dev.vatline.kernel.Settings;
+import dev.vatline.kernel.flow.Grants;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.MergeStage;
+import dev.vatline.kernel.store.Agenda;
+import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This kernel's links: each frame gets a position, is kept until it is acknowledged, and arrives once. Frames to itself need
+ * no packet, but they get positions and go through the gate like any other.
+ */
+public final class Links {
+    private final int self;
+    private final Store store;
+    private final Settings settings;
+    private final Gate gate;
+    private final Abandonments abandonments;
+    private final Successors successors;
+    private final FenceTranslation translation;
+    private final Agenda agenda;
+    private final Grants grants;
+    private final Flight.Total flying = new Flight.Total();
+    private final ArrivedChunks arrivedChunks;
+    private final Table<Outbox.Marks> marks;
+    private final Table<Bundle> bundles;
+    private final Map<Integer, Link> links = new HashMap<>();
+    private final List<Link> touched = new ArrayList<>();
+    private final Set<Link> backlogged = new LinkedHashSet<>();
+    private final NavigableSet<Link> waiting = new TreeSet<>(
+            Comparator.<Link>comparingLong(link -> link.scheduledMillis).thenComparingInt(link -> link.peer));
+    private final Deque<Envelope> local = new ArrayDeque<>();
+    private final Deque<Envelope> returned = new ArrayDeque<>();
+    private final Encoder encoder = new Encoder(1024);
+    private long touchedDueMillis = Long.MAX_VALUE;
+    private long nowMillis;
+
+    /** @param waitingWork how many turns and other tasks could run now */
+    public Links(
+            Store store,
+            Settings settings,
+            Gate gate,
+            Abandonments abandonments,
+            Successors successors,
+            Agenda agenda,
+            LongSupplier waitingWork) {
+        this.abandonments = abandonments;
+        this.successors = successors;
+        translation = new FenceTranslation(store, this, successors, abandonments);
+        this.self = store.kernel();
+        this.store = store;
+        this.settings = settings;
+        this.gate = gate;
+        this.agenda = agenda;
+        grants = new Grants(
+                settings.chunkBytes(),
+                settings.caps().leavingBytes(),
+                () -> waitingWork.getAsLong() + gate.movingFrames());
+        arrivedChunks = new ArrivedChunks(store);
+        marks = store.table(Space.LINKS, Outbox.Marks::write, Outbox.Marks::read);
+        bundles = store.table(Space.OUTBOXES, Bundle::write, Bundle::read);
+    }
+
+    /** Picks up where the last leader stopped. */
+    public void resume() {
+        List<Key> peers = marks.allKeys();
+        // The allowance depends on how many there are.
+        peers.forEach(key -> link((int) key.major()));
+        peers.forEach(key -> routeChanged((int) key.major()));
+    }
+
+    public void setTime(long steadyMillis) {
+        nowMillis = steadyMillis;
+    }
+
+    /**
+     * Takes the next position on the link to a kernel, or to its heir if it has been merged. The envelope must be filled before the current step ends.
+     *
+     * @param isUrgent false if nothing waits for the frame, so that it can ride on later traffic
+     */
+    public Envelope post(int receiver, long[] after, boolean isUrgent) {
+        int heir = successors.of(receiver);
+        return postExactly(heir, heir == receiver ? after : Fence.of(translate(receiver, after)), isUrgent);
+    }
+
+    /** A position at a merged kernel's heir that stands for a fence into that kernel, or {@link Position#NONE}. */
+    public long translate(int merged, long[] fence) {
+        return translation.translate(merged, fence);
+    }
+
+    /** As {@link #post}, for a frame that concerns the link itself. */
+    public Envelope postExactly(int receiver, long[] after, boolean isUrgent) {
+        if (receiver == self) {
+            Envelope envelope = new Envelope(self, Position.of(self, sent(self) + 1), after, agenda.flow());
+            local.add(envelope);
+            return envelope;
+        }
+        if (isClosed(receiver)) {
+            // The peer may be alive, and others may not have abandoned it yet. So the position is one that never
+            // passes.
+            returned.add(new Envelope(receiver, Position.of(self, sent(receiver) + 1), after, agenda.flow()));
+            return returned.getLast();
+        }
+        store.noteChange();
+        Link link = link(receiver);
+        link.transmitBy(nowMillis, isUrgent);
+        touch(link);
+        return link.outbox.post(self, after, agenda.flow());
+    }
+
+    /** Sends the lazy frames to a kernel without delay, as something has come to wait for one. */
+    public void hurry(int receiver) {
+        if (receiver != self) {
+            link(receiver).transmitBy(nowMillis, true);
+            touch(link(receiver));
+        }
+    }
+
+    /** Hurries every link with frames that may not have passed. Returns the last of each, with its receiver as the sender. */
+    public long[] hurryUnpassed() {
+        int[] receivers = IntStream.concat(
+                        IntStream.of(self),
+                        links.keySet().stream().mapToInt(peer -> peer).sorted())
+                .filter(receiver -> passed(receiver) < sent(receiver))
+                .toArray();
+        Arrays.stream(receivers).forEach(this::hurry);
+        return Arrays.stream(receivers)
+                .mapToLong(receiver -> Position.of(receiver, sent(receiver)))
+                .toArray();
+    }
+
+    /** The next frame that this kernel has sent to itself. It must go to the gate at once. */
+    public @Nullable Envelope takeLocal() {
+        return local.poll();
+    }
+
+    /** The next frame that was posted to an abandoned kernel, and so goes nowhere. */
+    public @Nullable Envelope takeReturned() {
+        return returned.poll();
+    }
+
+    public boolean isAbandoned(int kernel) {
+        return abandonments.has(kernel);
+    }
+
+    /** Ends the link to a kernel for good, in both directions. Returns false if it had ended already. */
+    public boolean abandon(int peer) {
+        if (abandonments.has(peer)) {
+            return false;
+        }
+        close(peer);
+        abandonments.put(peer, false);
+        return true;
+    }
+
+    /** Stops sending to a kernel that has been abandoned or retired. */
+    public void close(int peer) {
+        Link link = link(peer);
+        link.seal(encoder, nowMillis);
+        link.abandon();
+        marks.put(peer, 0, link.outbox.marks());
+        waiting.remove(link);
+        touched.remove(link);
+        backlogged.remove(link);
+        arrivedChunks.removeAll(peer);
+        abandonments.releaseReport(peer, Long.MAX_VALUE);
+        agenda.add(Agenda.Kind.ABANDONED_LINK, peer);
+    }
+
+    /** Does one step of an agenda's task. Returns frames that an abandoned kernel may or may not have had. */
+    public List<Envelope> discardSome(int peer) {
+        Outbox outbox = link(peer).outbox;
+        if (outbox.acknowledged() == outbox.sent()) {
+            return List.of();
+        }
+        List<Envelope> frames = outbox.discardOldest(self);
+        store.noteBytes(frames.stream().mapToLong(Envelope::roughCost).sum());
+        marks.put(peer, 0, outbox.marks());
+        agenda.add(Agenda.Kind.ABANDONED_LINK, peer);
+        return frames;
+    }
+
+    /** Lets the frames that wait for an abandoned kernel's lost ones leave the gate, stranded. */
+    public void giveUpOn(int peer) {
+        if (abandonments.has(peer)) {
+            gate.giveUpOn(peer);
+        }
+    }
+
+    /** Notes that a frame has left the gate stranded, and tells its sender before it can hear that the frame passed. */
+    public void strand(long position) {
+        int sender = Position.sender(position);
+        abandonments.strand(self, position);
+        if (sender != self && !isClosed(sender)) {
+            long notice = postExactly(sender, Fence.NONE, true).fill(new Frame.Stranded(position));
+            abandonments.holdReport(position, Position.sequence(notice));
+        }
+    }
+
+    /** Whether a position, on any link into {@code home}, is known here to be lost or stranded. */
+    public boolean isKnownStranded(int home, long position) {
+        return home == self ? gate.isLostOrStranded(position) : abandonments.isStranded(home, position);
+    }
+
+    /** The last sequence number that has been given out on the link to a kernel. */
+    public long sent(int receiver) {
+        return receiver == self
+                ? gate.received(self) + local.size()
+                : link(receiver).outbox.sent();
+    }
+
+    /** This kernel's frames up to this sequence number are known to have passed the receiver's gate, or never will. */
+    public long passed(int receiver) {
+        if (isClosed(receiver)) {
+            return Long.MAX_VALUE;
+        }
+        return receiver == self ? gate.passed(self) : link(receiver).outbox.passed();
+    }
+
+    /** Whether the frames that {@link #hurryUnpassed} returned have passed. */
+    public boolean havePassed(long[] unpassed) {
+        return Arrays.stream(unpassed).allMatch(last -> passed(Position.sender(last)) >= Position.sequence(last));
+    }
+
+    /** Whether a kernel's frames up to a sequence number have passed this one's gate. */
+    public boolean havePassedHere(int sender, long sequence) {
+        return gate.passed(sender) >= sequence;
+    }
+
+    public boolean hasParkedFrom(int sender) {
+        Key end = new Key(Position.last(sender), 0);
+        return !store.tableOf(Space.PARKED)
+                .keys(new Key(Position.of(sender, 0), 0), end, 1)
+                .isEmpty();
+    }
+
+    /** Whether a position, on any link into {@code home}, is known here to have passed. */
+    public boolean isKnownPassed(int home, long position) {
+        if (abandonments.isStranded(home, position)) {
+            return false;
+        }
+        if (home == self) {
+            return gate.hasPassed(position);
+        }
+        return Position.sender(position) == self
+                && Position.sequence(position) <= link(home).outbox.passed();
+    }
+
+    /** Takes a packet, and gives {@code arrivals} each frame that has not come before. */
+    public void receive(int peer, byte[] bytes, Consumer<Envelope> arrivals) {
+        if (peer == self || peer < 0 || peer >= Names.MAX_KERNELS) {
+            throw new MalformedException("kernel " + self + " has no link from kernel " + peer);
+        }
+        if (isClosed(peer)) {
+            return;
+        }
+        Packet packet = Packet.decode(bytes);
+        List<List<Envelope>> opened = new ArrayList<>();
+        for (Chunk chunk : packet.chunks()) {
+            opened.add(isNew(peer, chunk) ? arrivedChunks.open(peer, chunk) : List.of());
+        }
+        Link link = link(peer);
+        if (packet.report().highest() > link.outbox.sealed() || packet.acknowledged() > gate.received(peer)) {
+            throw new LostHistoryException("kernel " + peer + " has had "
+                    + packet.report().highest() + " frames from kernel "
+                    + self + " and has been told that " + packet.acknowledged() + " of its own arrived, but kernel "
+                    + self + " remembers " + link.outbox.sealed() + " and " + gate.received(peer));
+        }
+        link.heard(packet, nowMillis);
+        if (abandonments.releaseReport(peer, link.outbox.acknowledged())) {
+            link.oweReport(nowMillis, false);
+        }
+        touch(link);
+        for (int i = 0; i < opened.size(); i++) {
+            take(peer, packet.chunks().get(i), opened.get(i), arrivals);
+        }
+    }
+
+    /** Lets a peer hear, in good time, that a frame of its own has left the gate. */
+    public void reportPassed(int peer) {
+        if (peer != self) {
+            link(peer).oweReport(nowMillis, false);
+            touch(link(peer));
+        }
+    }
+
+    public void routeChanged(int peer) {
+        if (peer != self) {
+            link(peer).reroute(nowMillis);
+            touch(link(peer));
+        }
+    }
+
+    /** When a seal next has something to put out, by the steady clock, or Long.MAX_VALUE. */
+    public long dueMillis() {
+        long linkMillis =
+                Math.min(touchedDueMillis, waiting.isEmpty() ? Long.MAX_VALUE : waiting.first().scheduledMillis);
+        return Math.min(linkMillis, grants.dueMillis(nowMillis));
+    }
+
+    /** Stores the new frames, and puts out the packets that are due. */
+    public void seal(List<Output> outputs) {
+        grants.grant(nowMillis, peer -> {
+            link(peer).oweReport(nowMillis, true);
+            touch(link(peer));
+        });
+        while (!waiting.isEmpty() && waiting.first().scheduledMillis <= nowMillis) {
+            touch(waiting.first());
+        }
+        for (Link link : touched) {
+            link.seal(encoder, nowMillis);
+            if (!link.outbox.marks().equals(storedMarks(link.peer))) {
+                marks.put(link.peer, 0, link.outbox.marks());
+            }
+            link.transmit(nowMillis, outputs);
+            if (link.isBacklogged(nowMillis)) {
+                backlogged.add(link);
+            }
+            link.isTouched = false;
+            link.scheduledMillis = link.dueMillis();
+            if (link.scheduledMillis != Long.MAX_VALUE) {
+                waiting.add(link);
+            }
+        }
+        touched.clear();
+        touchedDueMillis = Long.MAX_VALUE;
+    }
+
+    /** Whether more from a flow to a kernel would only join a long queue of its own. */
+    public boolean isBehind(long flow, int receiver) {
+        return !backlogged.isEmpty() && receiver != self && isBehind(flow, link(receiver));
+    }
+
+    /** Whether that is so for any kernel. */
+    public boolean isBehind(long flow) {
+        return isAnyBehind() && backlogged.stream().anyMatch(link -> isBehind(flow, link));
+    }
+
+    public boolean isAnyBehind() {
+        if (!backlogged.isEmpty()) {
+            backlogged.removeIf(link -> !link.isBacklogged(nowMillis));
+        }
+        return !backlogged.isEmpty();
+    }
+
+    /** The size of the sealed frames that a kernel has not acknowledged. */
+    public long backlogBytes(int receiver) {
+        return receiver == self || isClosed(receiver)
+                ? 0
+                : link(receiver).outbox.backlogBytes();
+    }
+
+    long received(int sender) {
+        return gate.received(sender);
+    }
+
+    List<Envelope> open(int receiver, Bundle bundle) {
+        return bundle.open(self, receiver);
+    }
+
+    /** How long frames to a kernel have waited with no acknowledgment of any. */
+    public long stalledMillis(int peer) {
+        Link link = links.get(peer);
+        return link == null ? 0 : link.stalledMillis(nowMillis);
+    }
+
+    public long unacknowledgedFrames() {
+        return links.values().stream()
+                .mapToLong(link -> link.outbox.sent() - link.outbox.acknowledged())
+                .sum();
+    }
+
+    private boolean isBehind(long flow, Link link) {
+        return link.isBacklogged(nowMillis) && link.outbox.unsent.hasBacklog(flow);
+    }
+
+    private void take(int peer, Chunk chunk, List<Envelope> frames, Consumer<Envelope> arrivals) {
+        if (!isNew(peer, chunk)) {
+            return;
+        }
+        if (frames.isEmpty()) {
+            arrivedChunks.add(peer, chunk);
+        } else {
+            arrivedChunks.remove(peer, chunk);
+            frames.forEach(arrivals);
+        }
+    }
+
+    /** Duplicates are dropped by their positions. */
+    private boolean isNew(int peer, Chunk chunk) {
+        return gate.lacks(peer, chunk.firstSequence(), chunk.lastSequence());
+    }
+
+    private boolean isClosed(int peer) {
+        return abandonments.has(peer) || successors.hasReached(peer, MergeStage.GONE);
+    }
+
+    private Link link(int peer) {
+        Link link = links.get(peer);
+        if (link == null) {
+            Outbox outbox = new Outbox(peer, store, settings.blobBytes(), bundles, storedMarks(peer));
+            link = new Link(peer, outbox, settings, gate, grants, new Flight(flying));
+            links.put(peer, link);
+        }
+        return link;
+    }
+
+    private Outbox.Marks storedMarks(int peer) {
+        return Objects.requireNonNullElse(marks.peek(peer, 0), Outbox.Marks.START);
+    }
+
+    private void touch(Link link) {
+        if (isClosed(link.peer)) {
+            return;
+        }
+        if (!link.isTouched) {
+            link.isTouched = true;
+            waiting.remove(link);
+            touched.add(link);
+        }
+        touchedDueMillis = Math.min(touchedDueMillis, link.dueMillis());
+    }
+}

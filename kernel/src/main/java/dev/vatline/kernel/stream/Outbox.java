@@ -1,0 +1,162 @@
+package dev.vatline.kernel.stream;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.LargeArray;
+import dev.vatline.kernel.flow.Costs;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.store.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The durable side of a link to one peer: the frames that it has not acknowledged, and how far it has got. */
+final class Outbox {
+
+    /** What is stored of a link beside its bundles. */
+    record Marks(long sent, long acknowledged, long passed, long backlogBytes) {
+        static final Marks START = new Marks(0, 0, 0, 0);
+
+        void write(Encoder out) {
+            out.number(sent).number(acknowledged).number(passed).number(backlogBytes);
+        }
+
+        static Marks read(Decoder in) {
+            return new Marks(in.number(), in.number(), in.number(), in.number());
+        }
+    }
+
+    /** Which of the bundles have yet to be sent. */
+    final SendQueue unsent;
+
+    private final int peer;
+    private final Store store;
+    private final int inlineBytes;
+    private final Table<Bundle> bundles;
+    private final List<Envelope> unsealed = new ArrayList<>();
+    private long sent;
+    private long acknowledged;
+    private long passed;
+    private long backlogBytes;
+
+    /** @param inlineBytes a bundle of this size or more has its bytes in a blob, so that dropping it does not read them */
+    Outbox(int peer, Store store, int inlineBytes, Table<Bundle> bundles, Marks marks) {
+        this.peer = peer;
+        this.store = store;
+        this.inlineBytes = Math.min(inlineBytes, store.partBytes());
+        unsent = new SendQueue(store.partBytes() / 2);
+        this.bundles = bundles;
+        sent = marks.sent;
+        acknowledged = marks.acknowledged;
+        passed = marks.passed;
+        backlogBytes = marks.backlogBytes;
+        rewind();
+    }
+
+    Marks marks() {
+        return new Marks(sent, acknowledged, passed, backlogBytes);
+    }
+
+    long sent() {
+        return sent;
+    }
+
+    long sealed() {
+        return sent - unsealed.size();
+    }
+
+    long acknowledged() {
+        return acknowledged;
+    }
+
+    long passed() {
+        return passed;
+    }
+
+    long backlogBytes() {
+        return backlogBytes;
+    }
+
+    Envelope post(int sender, long[] after, long flow) {
+        Envelope envelope = new Envelope(peer, Position.of(sender, ++sent), after, flow);
+        unsealed.add(envelope);
+        return envelope;
+    }
+
+    /** Stores the frames that were posted since the last seal. A bundle holds frames of only one queue. */
+    void seal(Encoder out, long flyingCost, long windowBytes, long nowMillis) {
+        if (unsealed.isEmpty()) {
+            return;
+        }
+        unsent.expect(unsealed, flyingCost, windowBytes, nowMillis);
+        long first = sealed() + 1;
+        int frames = 0;
+        long queue = SendQueue.SHARED;
+        List<LargeArray> arrays = new ArrayList<>(0);
+        out.settingLargeAside((array, _) -> arrays.add(array));
+        for (Envelope envelope : unsealed) {
+            long next = unsent.queueOf(envelope.flow(), first + frames);
+            if (frames > 0 && (next != queue || out.size() >= store.partBytes() / 2 || !arrays.isEmpty())) {
+                store(queue, first, frames, out.finish(), arrays);
+                first += frames;
+                frames = 0;
+            }
+            queue = next;
+            envelope.write(out);
+            frames++;
+        }
+        if (frames > 0) {
+            store(queue, first, frames, out.finish(), arrays);
+        }
+        unsealed.clear();
+    }
+
+    /** See {@link SendQueue#take}. */
+    Chunk takeChunk(long queue, boolean isInTurn) {
+        return unsent.take(
+                queue, isInTurn, (firstSequence, index) -> bundle(firstSequence).chunk(index));
+    }
+
+    /** Queues all that is unacknowledged again. */
+    void rewind() {
+        unsent.restart(acknowledged + 1, sealed(), backlogBytes + (sealed() - acknowledged) * Costs.FRAME_BYTES);
+    }
+
+    /** Forgets the bundles that the peer has committed. */
+    void acknowledge(long received, long passedThere) {
+        while (acknowledged < received && bundle(acknowledged + 1).lastSequence() <= received) {
+            Bundle bundle = Objects.requireNonNull(bundles.remove(peer, acknowledged + 1));
+            unsent.skip(bundle);
+            acknowledged = bundle.lastSequence();
+            backlogBytes -= bundle.sizeBytes();
+        }
+        passed = Math.max(passed, Math.min(passedThere, acknowledged));
+    }
+
+    /** Removes the oldest bundle as if it had been acknowledged, and returns its frames. */
+    List<Envelope> discardOldest(int sender) {
+        Bundle bundle = bundle(acknowledged + 1);
+        List<Envelope> frames = bundle.open(sender, peer);
+        acknowledge(bundle.lastSequence(), passed);
+        return frames;
+    }
+
+    private Bundle bundle(long firstSequence) {
+        return Objects.requireNonNull(bundles.peek(peer, firstSequence));
+    }
+
+    /** Empties {@code arrays}, which are those that the frames mention. */
+    private void store(long queue, long first, int frames, byte[] bytes, List<LargeArray> arrays) {
+        Bundle bundle;
+        if (arrays.isEmpty() && bytes.length < inlineBytes) {
+            bundle = new Bundle(first, frames, bytes, List.of());
+        } else {
+            arrays.add(store.writeInParts(bytes));
+            bundle = new Bundle(first, frames, new byte[0], List.copyOf(arrays));
+            arrays.clear();
+        }
+        bundles.add(peer, first, bundle);
+        backlogBytes += bundle.sizeBytes();
+        unsent.add(queue, bundle);
+    }
+}

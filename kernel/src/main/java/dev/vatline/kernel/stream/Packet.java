@@ -1,0 +1,61 @@
+package dev.vatline.kernel.stream;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import java.util.List;
+
+/**
+ * What travels between two kernels: chunks one way, and a report on the other.
+ *
+ * @param number counts this leader's packets on the link, from one
+ * @param wantedBytes what the sender has on its way or waiting
+ * @param acknowledged how far the receiver has told the sender that it had got
+ * @param asks whether the sender wants the receiver's report at once
+ */
+record Packet(long number, long wantedBytes, long acknowledged, boolean asks, Report report, List<Chunk> chunks) {
+    private static final int VERSION = 2;
+
+    /**
+     * What a kernel has committed of the link into it.
+     *
+     * @param heard the number of the last packet that it took
+     * @param highest it has no frame after this one
+     * @param received it has every frame up to this one
+     * @param passed every frame up to this one has passed its gate
+     * @param windowBytes what may be sent after the packet that it heard, or less than zero if that was overdrawn
+     */
+    record Report(long heard, long highest, long received, long passed, long windowBytes) {
+        void write(Encoder out) {
+            out.number(heard).number(highest).number(highest - received).number(received - passed);
+            out.number(windowBytes);
+        }
+
+        static Report read(Decoder in) {
+            long heard = in.amount();
+            long highest = in.amount();
+            long received = highest - in.amount();
+            return new Report(heard, highest, received, received - in.amount(), in.number());
+        }
+    }
+
+    byte[] encode() {
+        Encoder out = new Encoder(chunks.isEmpty() ? 64 : 512);
+        report.write(out.tag(VERSION)
+                .number(number)
+                .number(wantedBytes)
+                .number(acknowledged)
+                .flag(asks));
+        return out.list(chunks, Chunk::write).finish();
+    }
+
+    static Packet decode(byte[] bytes) {
+        return Decoder.whole(bytes, in -> {
+            int version = in.tag();
+            if (version != VERSION) {
+                throw new MalformedException("a packet has format " + version + ", and this release reads " + VERSION);
+            }
+            return new Packet(in.amount(), in.amount(), in.amount(), in.flag(), Report.read(in), in.list(Chunk::read));
+        });
+    }
+}

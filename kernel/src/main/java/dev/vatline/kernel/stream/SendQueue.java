@@ -1,0 +1,284 @@
+package dev.vatline.kernel.stream;
+
+import dev.vatline.kernel.flow.FairQueue;
+import dev.vatline.kernel.flow.Grants;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which one link's bundles leave. Light flows share one queue, in the order of their positions. A flow that
+ * adds more than its share of what leaves gets a queue of its own if it has to wait, and the queues take turns. That is
+ * safe because order comes from fences, and not from links. Nothing here is stored.
+ */
+final class SendQueue {
+    static final long SHARED = Long.MAX_VALUE;
+
+    /** The one queue of the heavy flows, while they are too finely interleaved to have one each. */
+    private static final long MERGED = SHARED - 1;
+
+    private static final int MOST_OWN_RUNS = 512;
+
+    /** Past this many runs, all flows share. That bounds this memory, and the gaps that the receiver must remember. */
+    private static final int MOST_RUNS = 4096;
+
+    /** Fetches a part of a stored bundle. */
+    interface Source {
+        Chunk chunk(long firstSequence, int index);
+    }
+
+    /** Bundles with consecutive positions. */
+    private static final class Run {
+        long nextSequence;
+        int nextChunk;
+        long lastSequence;
+
+        Run(long nextSequence, long lastSequence) {
+            this.nextSequence = nextSequence;
+            this.lastSequence = lastSequence;
+        }
+    }
+
+    private static final class Queue {
+        final Deque<Run> runs = new ArrayDeque<>(2);
+        final long id;
+        long cost;
+
+        Queue(long id) {
+            this.id = id;
+        }
+    }
+
+    private final long quantum;
+
+    /** How far ahead of its share a flow may be, and still count as light. */
+    private final long lightCost;
+
+    /** With more than this, the shared queue is a backlog itself. */
+    private final long backlogCost;
+
+    private final Queue shared = new Queue(SHARED);
+    private final Map<Long, Queue> own = new HashMap<>();
+    private final Map<Long, Long> addedByFlow = new HashMap<>();
+
+    /** The last frame that each flow has put in the merged queue. */
+    private final Map<Long, Long> lastMerged = new HashMap<>();
+
+    /** Only while some flow has a queue of its own. */
+    private @Nullable FairQueue turns;
+
+    private long cost;
+    private int runs;
+    private long countedSinceMillis;
+
+    /** What each flow would have had, with equal shares, of all that has left since the counting began. */
+    private long shareCost;
+
+    private boolean mustWait;
+
+    SendQueue(long quantum) {
+        this.quantum = quantum;
+        lightCost = quantum / 4;
+        backlogCost = 4 * quantum;
+    }
+
+    boolean isEmpty() {
+        return runs == 0;
+    }
+
+    long cost() {
+        return cost;
+    }
+
+    /** Whether a flow has more than a quantum waiting in a queue of its own. */
+    boolean hasBacklog(long flow) {
+        return waitingCost(flow) > quantum;
+    }
+
+    /**
+     * Notes the frames of a batch, before they are given their queues.
+     *
+     * @param flyingCost what the link has on its way
+     * @param windowBytes what it may have
+     */
+    void expect(List<Envelope> envelopes, long flyingCost, long windowBytes, long nowMillis) {
+        long batchCost = 0;
+        for (Envelope envelope : envelopes) {
+            batchCost += envelope.roughCost();
+        }
+        boolean isQuiet = isEmpty() && flyingCost + batchCost <= quantum;
+        if (isQuiet || shareCost >= lightCost || nowMillis - countedSinceMillis >= Grants.LAPSE_MILLIS) {
+            if (!addedByFlow.isEmpty()) {
+                addedByFlow.keySet().removeIf(flow -> waitingCost(flow) <= lightCost);
+                lastMerged.keySet().retainAll(addedByFlow.keySet());
+            }
+            shareCost = 0;
+            countedSinceMillis = nowMillis;
+        }
+        mustWait = !isEmpty() || flyingCost + batchCost > windowBytes;
+        long runCost = 0;
+        for (int i = 0; !isQuiet && i < envelopes.size(); i++) {
+            long flow = envelopes.get(i).flow();
+            runCost += envelopes.get(i).roughCost();
+            if (i + 1 == envelopes.size() || envelopes.get(i + 1).flow() != flow) {
+                addedByFlow.merge(flow, runCost, Long::sum);
+                mustWait |= runCost > quantum;
+                runCost = 0;
+            }
+        }
+    }
+
+    /** Chooses the queue for a flow's frame. */
+    long queueOf(long flow, long sequence) {
+        if (!mustWait || addedByFlow.getOrDefault(flow, 0L) <= lightCost || runs >= MOST_RUNS) {
+            return SHARED;
+        }
+        if (runs < MOST_OWN_RUNS && !own.containsKey(MERGED)) {
+            return flow;
+        }
+        lastMerged.put(flow, sequence);
+        return MERGED;
+    }
+
+    void add(long id, Bundle bundle) {
+        add(id, bundle.firstSequence(), bundle.lastSequence(), bundle.costFrom(0));
+    }
+
+    /** Replaces everything with one shared run. */
+    void restart(long firstSequence, long lastSequence, long runCost) {
+        shared.runs.clear();
+        shared.cost = 0;
+        own.clear();
+        lastMerged.clear();
+        turns = null;
+        cost = 0;
+        runs = 0;
+        if (firstSequence <= lastSequence) {
+            add(SHARED, firstSequence, lastSequence, runCost);
+        }
+    }
+
+    boolean hasOwn() {
+        return !own.isEmpty();
+    }
+
+    /** Whether the shared queue holds only light flows' frames, and not a backlog that nobody has sorted. */
+    boolean isSharedLight() {
+        return shared.cost <= (hasOwn() ? backlogCost : lightCost);
+    }
+
+    boolean hasShared() {
+        return !shared.runs.isEmpty();
+    }
+
+    /** The queue whose turn it is. There must be something to send. */
+    long next() {
+        while (turns != null) {
+            long id = turns.take(true);
+            if (id == SHARED ? hasShared() : own.containsKey(id)) {
+                return id;
+            }
+            turns.served(0, false);
+        }
+        return SHARED;
+    }
+
+    /** Takes a chunk from the queue that {@link #next} named, or from the shared one out of turn. */
+    Chunk take(long id, boolean isInTurn, Source source) {
+        Queue named = id == SHARED ? shared : Objects.requireNonNull(own.get(id));
+        Queue queue = inPlaceOf(named);
+        Run run = queue.runs.element();
+        Chunk chunk = source.chunk(run.nextSequence, run.nextChunk++);
+        advance(queue, chunk.isLast() ? chunk.lastSequence() + 1 : run.nextSequence, chunk.cost());
+        shareCost += chunk.cost() / Math.max(1, addedByFlow.size());
+        if (turns != null && isInTurn) {
+            turns.served(chunk.cost(), !named.runs.isEmpty());
+        }
+        if (queue.runs.isEmpty() && own.remove(queue.id) != null && own.isEmpty()) {
+            turns = null;
+        }
+        return chunk;
+    }
+
+    /** Leaves out a bundle that has been acknowledged, if it was waiting to go again. */
+    void skip(Bundle bundle) {
+        Run run = shared.runs.peek();
+        if (run != null && run.nextSequence == bundle.firstSequence()) {
+            advance(shared, bundle.lastSequence() + 1, bundle.costFrom(run.nextChunk));
+        }
+    }
+
+    /** Whether any of the bundle that starts with a frame has yet to leave, given that none before it has. */
+    boolean startsWith(long sequence) {
+        return startsWith(shared, sequence) || own.values().stream().anyMatch(queue -> startsWith(queue, sequence));
+    }
+
+    /**
+     * The queue to send from when it is {@code named}'s turn. A frame that overtakes one that it must follow only waits at the
+     * gate, which costs far more. So no queue overtakes the shared one, the shared one overtakes others only while it is short,
+     * and the merged one overtakes none.
+     */
+    private Queue inPlaceOf(Queue named) {
+        if (!hasShared() && named.id != MERGED) {
+            return named;
+        }
+        Queue oldest = hasShared() ? shared : named;
+        for (Queue queue : shared.cost > backlogCost || named.id == MERGED ? own.values() : List.of(named)) {
+            oldest = firstSequence(queue) < firstSequence(oldest) ? queue : oldest;
+        }
+        return oldest;
+    }
+
+    private long waitingCost(long flow) {
+        Queue merged = own.get(MERGED);
+        boolean isMerged = merged != null && lastMerged.getOrDefault(flow, 0L) >= firstSequence(merged);
+        Queue queue = isMerged ? merged : own.get(flow);
+        return queue == null ? 0 : queue.cost;
+    }
+
+    private static boolean startsWith(Queue queue, long sequence) {
+        return !queue.runs.isEmpty() && firstSequence(queue) == sequence;
+    }
+
+    private static long firstSequence(Queue queue) {
+        return queue.runs.element().nextSequence;
+    }
+
+    private void add(long id, long firstSequence, long lastSequence, long runCost) {
+        Queue queue = id == SHARED ? shared : own.computeIfAbsent(id, Queue::new);
+        Run last = queue.runs.peekLast();
+        if (last != null && last.lastSequence + 1 == firstSequence) {
+            last.lastSequence = lastSequence;
+        } else {
+            queue.runs.add(new Run(firstSequence, lastSequence));
+            runs++;
+        }
+        queue.cost += runCost;
+        cost += runCost;
+        if (!own.isEmpty()) {
+            turns = Objects.requireNonNullElseGet(turns, () -> new FairQueue(quantum));
+            if (!shared.runs.isEmpty()) {
+                turns.wake(SHARED);
+            }
+            turns.wake(id);
+        }
+    }
+
+    private void advance(Queue queue, long nextSequence, long leavingCost) {
+        Run run = queue.runs.element();
+        if (nextSequence != run.nextSequence) {
+            run.nextSequence = nextSequence;
+            run.nextChunk = 0;
+        }
+        if (nextSequence > run.lastSequence) {
+            queue.runs.remove();
+            runs--;
+        }
+        queue.cost -= leavingCost;
+        cost -= leavingCost;
+    }
+}

@@ -1,0 +1,116 @@
+package dev.vatline.kernel.vat;
+
+import dev.vatline.base.LargeArray;
+import dev.vatline.kernel.order.Actor;
+import dev.vatline.kernel.store.BlobDraft;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.turn.Turn;
+import dev.vatline.wire.Act;
+import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Value;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A turn that has run, and that takes effect only when its large values have been written. It is not stored. */
+final class HeldTurn {
+    private record Unwritten(LargeArray source, BlobDraft draft) {}
+
+    final Actor actor;
+    final boolean isContinuation;
+
+    /** Its large values are the drafts. */
+    final Turn turn;
+
+    private final Store store;
+    private final Predicate<Turn> approval;
+    private final List<BlobDraft> drafts = new ArrayList<>();
+    private final Deque<Unwritten> unwritten = new ArrayDeque<>();
+    private long unwrittenBytes;
+
+    /** @param approval is asked, just before the turn would take effect, whether it still may */
+    HeldTurn(Store store, Actor actor, boolean isContinuation, Turn ran, Predicate<Turn> approval) {
+        this.store = store;
+        this.actor = actor;
+        this.isContinuation = isContinuation;
+        this.approval = approval;
+        turn = new Turn(ran.acts().stream().map(this::drafted).toList(), drafted(ran.outcome()), false, ran.resolver());
+    }
+
+    /** Whether a turn has a value that is larger than a part. */
+    static boolean isNeeded(Turn turn, int partBytes) {
+        for (Act act : turn.acts()) {
+            Value value = switch (act) {
+                case Act.Send send -> send.message();
+                case Act.Resolve(long _, Outcome.Data(Value data)) -> data;
+                case Act.Save save -> save.state();
+                case Act.Await await -> await.message();
+                default -> Value.EMPTY;
+            };
+            if (isLarge(value, partBytes)) {
+                return true;
+            }
+        }
+        return turn.outcome() instanceof Outcome.Data(Value result) && isLarge(result, partBytes);
+    }
+
+    long unwrittenBytes() {
+        return unwrittenBytes;
+    }
+
+    /** Returns the size of the part. */
+    int writePart() {
+        Unwritten next = unwritten.element();
+        byte[] part = next.source.part(next.draft.parts());
+        next.draft.add(part);
+        if (next.draft.isWhole()) {
+            unwritten.remove();
+        }
+        unwrittenBytes -= part.length;
+        return part.length;
+    }
+
+    /** Must be followed by the turn's effects, if it returns true. */
+    boolean approve() {
+        return approval.test(turn);
+    }
+
+    /** Its values then go at the end of this batch, unless it has taken effect. */
+    void close() {
+        drafts.forEach(BlobDraft::close);
+    }
+
+    private static boolean isLarge(Value value, int partBytes) {
+        return value.isInMemory() && value.bytes().length > partBytes;
+    }
+
+    private Act drafted(Act act) {
+        return switch (act) {
+            case Act.Send(long target, Value message, long result) -> new Act.Send(target, drafted(message), result);
+            case Act.Resolve(long resolver, Outcome outcome) -> new Act.Resolve(resolver, drafted(outcome));
+            case Act.Save(long object, Value state) -> new Act.Save(object, drafted(state));
+            case Act.Await it ->
+                new Act.Await(
+                        it.id(), it.object(), drafted(it.message()), it.promises(), it.needed(), it.deadlineMillis());
+            default -> act;
+        };
+    }
+
+    private Outcome drafted(Outcome outcome) {
+        return outcome instanceof Outcome.Data(Value value) ? new Outcome.Data(drafted(value)) : outcome;
+    }
+
+    private Value drafted(Value value) {
+        if (!isLarge(value, store.partBytes())) {
+            return value;
+        }
+        LargeArray source = LargeArray.of(value.bytes(), store.partBytes());
+        BlobDraft draft = new BlobDraft(store, actor.vat(), source.sizeBytes(), source.partBytes());
+        drafts.add(draft);
+        unwritten.add(new Unwritten(source, draft));
+        unwrittenBytes += source.sizeBytes();
+        return new Value(draft.array(), value.references());
+    }
+}

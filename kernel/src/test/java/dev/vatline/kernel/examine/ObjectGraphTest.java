@@ -1,0 +1,28 @@
+package dev.vatline.kernel.examine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.base.Names;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ObjectGraphTest {
+    private static final long VAT = Names.of(0, 1, Names.Kind.RECORD);
+    private static final long ANN = Names.of(0, 2, Names.Kind.OBJECT);
+    private static final long BOB = Names.of(0, 3, Names.Kind.OBJECT);
+
+    @Test
+    void aCycleWhoseCountsAddUpIsAliveWhileItsVatMoves() {
+        ObjectGraph graph = new ObjectGraph();
+        for (long object : List.of(ANN, BOB)) {
+            graph.add(0, new GraphFact.Held(VAT, object, 5, 1, new long[0]));
+            graph.add(0, new GraphFact.Counted(object, VAT, 5));
+            graph.add(0, new GraphFact.Mentioned(object, new long[] {object == ANN ? BOB : ANN}));
+        }
+        assertThat(graph.unreachable()).containsOnlyKeys(ANN, BOB);
+
+        graph.add(1, new GraphFact.MovingVat(VAT));
+
+        assertThat(graph.unreachable()).isEmpty();
+    }
+}

@@ -1,0 +1,144 @@
+package dev.vatline.log.file;
+
+import dev.vatline.log.store.DamageException;
+import dev.vatline.platform.Loop;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tasks and open files of a replica, from one opening of its disk until it closes or the disk fails. Once a scope
+ * has ended none of its tasks run, and its files are closed as soon as no blocking work can be using them.
+ */
+public final class DiskScope {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DiskScope.class);
+
+    private final Loop loop;
+    private final Consumer<RuntimeException> onFailure;
+    private final List<AutoCloseable> owned = Collections.synchronizedList(new ArrayList<>());
+    private int working;
+    private boolean ended;
+    private @Nullable Runnable afterClose;
+
+    /** @param onFailure hears, in a task of its own, of the failed disk or the damage that ended the scope */
+    public DiskScope(Loop loop, Consumer<RuntimeException> onFailure) {
+        this.loop = loop;
+        this.onFailure = onFailure;
+    }
+
+    public long nowNanos() {
+        return loop.steadyNanos();
+    }
+
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    /** Runs a task now, unless the scope has ended. */
+    public void run(Runnable task) {
+        if (!ended) {
+            try {
+                task.run();
+            } catch (DamageException | UncheckedIOException e) {
+                fail(e);
+            }
+        }
+    }
+
+    public void execute(Runnable task) {
+        loop.execute(() -> run(task));
+    }
+
+    public void schedule(long delayNanos, Runnable task) {
+        loop.schedule(delayNanos, () -> run(task));
+    }
+
+    /** Runs blocking work away from the loop, and then {@code then} with its result. */
+    public <T> void compute(Supplier<T> work, Consumer<T> then) {
+        compute(false, work, then);
+    }
+
+    /** @param isBrief whether to use {@link Loop#offloadUnlessIdle} */
+    <T> void compute(boolean isBrief, Supplier<T> work, Consumer<T> then) {
+        AtomicReference<T> result = new AtomicReference<>();
+        offload(isBrief, () -> result.set(work.get()), () -> then.accept(Objects.requireNonNull(result.get())));
+    }
+
+    public void offload(Runnable work, Runnable then) {
+        offload(false, work, then);
+    }
+
+    private void offload(boolean isBrief, Runnable work, Runnable then) {
+        if (ended) {
+            return;
+        }
+        working++;
+        Consumer<@Nullable RuntimeException> done = failure -> {
+            working--;
+            if (ended) {
+                closeWhenIdle();
+            } else if (failure == null) {
+                run(then);
+            } else {
+                run(() -> {
+                    throw failure;
+                });
+            }
+        };
+        if (isBrief) {
+            loop.offloadUnlessIdle(work, done);
+        } else {
+            loop.offload(work, done);
+        }
+    }
+
+    /** Has the scope close a resource, before any that it already owns. Blocking work may call this. */
+    public <T extends AutoCloseable> T own(T resource) {
+        owned.add(resource);
+        return resource;
+    }
+
+    /** Closes an owned resource early. Blocking work may call this. */
+    public void release(AutoCloseable resource) {
+        if (owned.remove(resource)) {
+            try {
+                resource.close();
+            } catch (Exception e) {
+                LOGGER.warn("Cannot close {}: {}", resource, e.toString());
+            }
+        }
+    }
+
+    public void fail(RuntimeException failure) {
+        if (!ended) {
+            ended = true;
+            loop.execute(() -> onFailure.accept(failure));
+        }
+    }
+
+    /** Ends the scope, and runs {@code then} once its files are closed, unless a later call has replaced it. */
+    public void close(Runnable then) {
+        ended = true;
+        boolean isClosing = afterClose != null;
+        afterClose = then;
+        if (!isClosing) {
+            closeWhenIdle();
+        }
+    }
+
+    private void closeWhenIdle() {
+        if (working == 0 && afterClose != null) {
+            loop.offload(
+                    () -> List.copyOf(owned).reversed().forEach(this::release),
+                    _ -> Objects.requireNonNull(afterClose).run());
+        }
+    }
+}

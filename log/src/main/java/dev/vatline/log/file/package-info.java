@@ -1,0 +1,2 @@
+/** The log's files. */
+package dev.vatline.log.file;

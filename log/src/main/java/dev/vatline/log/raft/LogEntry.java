@@ -1,0 +1,121 @@
+package dev.vatline.log.raft;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.MalformedException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One entry of a log. Its payload leaves the heap some time after it has been written. */
+public final class LogEntry {
+    public enum Kind {
+        /** A piece of a batch that the next entry continues. */
+        PART(0),
+        /** A whole batch, or its last piece. */
+        BATCH(1),
+        /** A leader's first entry. It discards the pieces of a batch that an earlier leader left unfinished. */
+        TERM(2),
+        MEMBERS(3);
+
+        private final int tag;
+
+        Kind(int tag) {
+            this.tag = tag;
+        }
+
+        static Kind decode(Decoder in) {
+            int tag = in.tag();
+            return switch (tag) {
+                case 0 -> PART;
+                case 1 -> BATCH;
+                case 2 -> TERM;
+                case 3 -> MEMBERS;
+                default -> throw Decoder.unknown("entry", tag);
+            };
+        }
+    }
+
+    /** Where payloads are once they have left the heap. */
+    public interface Home {
+        byte[] read(int offset, int length, int checksum);
+    }
+
+    /** What an entry takes in a file or a packet besides its payload, at most. */
+    public static final int OVERHEAD_BYTES = 24;
+
+    private final long index;
+    private final int term;
+    private final Kind kind;
+    private final int length;
+    private byte @Nullable [] payload;
+    private @Nullable Home home;
+    private int offset;
+    private int checksum;
+
+    public LogEntry(long index, int term, Kind kind, byte[] payload) {
+        this.index = index;
+        this.term = term;
+        this.kind = kind;
+        this.length = payload.length;
+        this.payload = payload;
+    }
+
+    public static LogEntry decode(long index, Decoder in) {
+        LogEntry entry = new LogEntry(index, in.count(), Kind.decode(in), in.bytes());
+        if (entry.kind == Kind.MEMBERS && entry.members().index() != index) {
+            throw new MalformedException("the members in entry " + index + " name another entry");
+        }
+        return entry;
+    }
+
+    /** Writes all but the index. The payload comes last. */
+    public void encode(Encoder out) {
+        encodeHead(out).bytes(payload());
+    }
+
+    /** Writes what comes before the payload and its length. */
+    public Encoder encodeHead(Encoder out) {
+        return out.number(term).tag(kind.tag);
+    }
+
+    public long index() {
+        return index;
+    }
+
+    public int term() {
+        return term;
+    }
+
+    public LogPosition position() {
+        return new LogPosition(index, term);
+    }
+
+    public Kind kind() {
+        return kind;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    /** Reads the file, if the payload has left the heap. */
+    public byte[] payload() {
+        return payload != null ? payload : Objects.requireNonNull(home).read(offset, length, checksum);
+    }
+
+    public Members members() {
+        return Decoder.whole(payload(), Members::decode);
+    }
+
+    /** Says where the payload can be read back. */
+    public void place(Home home, int offset, int checksum) {
+        this.home = home;
+        this.offset = offset;
+        this.checksum = checksum;
+    }
+
+    /** Only once it has been placed and written. */
+    public void evict() {
+        payload = null;
+    }
+}

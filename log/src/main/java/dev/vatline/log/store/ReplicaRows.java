@@ -1,0 +1,245 @@
+package dev.vatline.log.store;
+
+import dev.vatline.base.Rows.Row;
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.file.DiskScope;
+import dev.vatline.log.raft.LogPosition;
+import dev.vatline.log.raft.Members;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's rows: the layer being written, perhaps a frozen one on its way to the checkpoint, and the {@link SavedRows}
+ * beneath them. A leader writes here before its batches commit, so a frozen layer is saved only once they have.
+ */
+public final class ReplicaRows {
+    /** The last space is the log's own. Writes to it are ignored, and it has no rows. */
+    public static final int OWN_SPACE = 0xFF;
+
+    static final int SPACES = OWN_SPACE + 1;
+
+    /** What an entry costs to keep and to replay, counted as bytes of log. */
+    private static final int ENTRY_BYTES = 512;
+
+    /** Deleted rows leave the disk within about this time, also when little else is written. */
+    private static final long DELETION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final long TIDY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private record Frozen(Layer layer, LogPosition position, Members members) {}
+
+    private final DiskScope scope;
+    private final Supplier<Checkpoint> opener;
+    private final LogTuning tuning;
+    private final RandomGenerator random;
+    private final Runnable onSaved;
+    private final EmptyRanges gaps = new EmptyRanges();
+    private final SlabPool pool = new SlabPool();
+    private Layer active = new Layer(pool);
+    private @Nullable Frozen frozen;
+    private SavedRows saved;
+    private double dueShare;
+    private long loggedBytes;
+    private long frozenNanos;
+    private long tidiedNanos;
+    private boolean isSaving;
+
+    /** Whether a view may be reading the frozen layer. */
+    private boolean isViewed;
+
+    /** @param opener makes the checkpoint when it is first needed, if there is none; it may block */
+    public ReplicaRows(
+            DiskScope scope,
+            SavedRows saved,
+            Supplier<Checkpoint> opener,
+            LogTuning tuning,
+            RandomGenerator random,
+            Runnable onSaved) {
+        this.scope = scope;
+        this.saved = saved;
+        this.opener = opener;
+        this.tuning = tuning;
+        this.random = random;
+        this.dueShare = drawDueShare();
+        this.onSaved = onSaved;
+        this.frozenNanos = scope.nowNanos();
+        this.tidiedNanos = frozenNanos;
+    }
+
+    public @Nullable Checkpoint checkpoint() {
+        return saved.checkpoint;
+    }
+
+    /** The last entry that the checkpoint is known to hold. */
+    public long checkpointIndex() {
+        return saved.mark.position().index();
+    }
+
+    public byte @Nullable [] get(byte[] key) {
+        Cell cell = find(new Cell(key));
+        return cell == null ? null : cell.value();
+    }
+
+    /** Once the values have come to {@code valueBytes}, further rows have empty ones. */
+    public List<Row> scan(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
+        byte[] start = gaps.skip(from);
+        if (limit <= 0
+                || (from[0] & 0xFF) == OWN_SPACE
+                || start[0] != from[0]
+                || Arrays.compareUnsigned(start, to) >= 0) {
+            return List.of();
+        }
+        byte[] end = to[0] == from[0] ? to : new byte[] {(byte) (from[0] + 1)};
+        List<Row> rows = merge(start, end, limit, descending, valueBytes);
+        if (!descending) {
+            gaps.found(from, rows.isEmpty() ? end : rows.getFirst().key());
+        }
+        return rows;
+    }
+
+    public View view() {
+        isViewed = true;
+        return new View(scope, frozen == null ? List.of(active.copy()) : List.of(active.copy(), frozen.layer), saved);
+    }
+
+    public void tick() {
+        if (scope.nowNanos() - tidiedNanos >= TIDY_NANOS) {
+            tidiedNanos = scope.nowNanos();
+            if (saved.checkpoint != null) {
+                saved.checkpoint.tidy();
+            }
+        }
+    }
+
+    /** Counts an entry toward the next checkpoint. */
+    public void logged(int payloadBytes) {
+        loggedBytes += Math.max(ENTRY_BYTES, payloadBytes);
+    }
+
+    public boolean shouldFreeze() {
+        return frozen == null
+                && (isLayerPast(dueShare)
+                        || (saved.checkpoint != null
+                                && active.hasDeletions()
+                                && scope.nowNanos() - frozenNanos > dueShare * DELETION_NANOS));
+    }
+
+    /** Whether writing should wait for the checkpoint. */
+    public boolean isFull() {
+        return frozen != null && isLayerPast(1);
+    }
+
+    /** Whether writing is half way to having to wait. */
+    public boolean isFilling() {
+        return frozen != null && isLayerPast(0.5);
+    }
+
+    /** Ends the layer being written, which must hold exactly the batches up to {@code position}. */
+    public void freeze(LogPosition position, Members members) {
+        frozen = new Frozen(active, position, members);
+        frozenNanos = scope.nowNanos();
+        dueShare = drawDueShare();
+        active = active.successor();
+        loggedBytes = 0;
+    }
+
+    /** Starts to save the frozen layer, if all of it has committed. */
+    public void committed(long index) {
+        Frozen saving = frozen;
+        if (saving == null || isSaving || saving.position.index() > index) {
+            return;
+        }
+        isSaving = true;
+        SavedRows before = saved;
+        scope.compute(() -> save(saving, before), after -> {
+            pool.refill(isViewed ? Stream.empty() : saving.layer.slabs());
+            isViewed = false;
+            saved = after;
+            frozen = null;
+            isSaving = false;
+            onSaved.run();
+        });
+    }
+
+    /** Forgets every write that might not have committed, and returns the index after which to apply the log again. */
+    public long rollBack() {
+        active = new Layer(pool);
+        loggedBytes = 0;
+        gaps.clear();
+        frozen = isSaving ? frozen : null;
+        return frozen == null ? checkpointIndex() : frozen.position.index();
+    }
+
+    /** A row or its deletion, or null if there is neither. It is good until the next write or search. */
+    @Nullable
+    Cell find(Cell probe) {
+        Cell cell = findRecent(probe);
+        if (cell == null && frozen != null) {
+            cell = frozen.layer.find(probe);
+        }
+        return cell != null ? cell : saved.find(probe);
+    }
+
+    /** As {@link #find}, among the writes since the last checkpoint began. */
+    @Nullable
+    Cell findRecent(Cell probe) {
+        return active.find(probe);
+    }
+
+    void prefetch(Cell[] changes, int count) {
+        active.prefetch(changes, count);
+    }
+
+    void write(Cell change) {
+        int space = change.space();
+        if (space == OWN_SPACE) {
+            return;
+        }
+        active.write(
+                change, change.isFresh || !(saved.hasSpace(space) || (frozen != null && frozen.layer.hasSpace(space))));
+        if (!change.isDeletion()) {
+            gaps.written(change);
+        }
+    }
+
+    /**
+     * How much of its limits the next layer may use. Under an even load, every replica in a cluster would otherwise write
+     * its checkpoint in the same second, and no follower could stand in for a busy one.
+     */
+    private double drawDueShare() {
+        return random.nextDouble(0.6, 1);
+    }
+
+    private boolean isLayerPast(double share) {
+        return active.heapBytes() >= share * tuning.overlayBytes() || loggedBytes >= share * tuning.checkpointBytes();
+    }
+
+    private List<Row> merge(byte[] from, byte[] to, int limit, boolean descending, long valueBytes) {
+        Cell start = new Cell(from);
+        Cell end = new Cell(to);
+        Merge merge = new Merge(descending);
+        merge.add(active.scan(start, end, descending));
+        if (frozen != null) {
+            merge.add(frozen.layer.scan(start, end, descending));
+        }
+        merge.add(saved.resident.space(start.space()).scan(start, end, descending));
+        Checkpoint disk = saved.diskFor(start.space());
+        if (disk == null) {
+            return merge.take(limit, valueBytes);
+        }
+        try (Checkpoint.Cursor cursor = disk.scan(from, to, descending)) {
+            merge.add(cursor);
+            return merge.take(limit, valueBytes);
+        }
+    }
+
+    private SavedRows save(Frozen saving, SavedRows before) {
+        Checkpoint checkpoint = before.checkpoint != null ? before.checkpoint : opener.get();
+        return new LayerSaver(saving.layer, before, checkpoint, tuning).save(saving.position, saving.members);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.vatline.node;
+
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.diagnosis.Cycles;
+import dev.vatline.node.diagnosis.Probe;
+import dev.vatline.node.diagnosis.Words;
+import dev.vatline.platform.Loop;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has the node that leads the map collect cycles at intervals. It keeps nothing, so two of them at once do no harm. */
+final class CycleCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(CycleCollector.class);
+
+    private static final int HEAP_SHARE = 8;
+
+    /** The node's own requests are all answered sooner, unless it has stopped. */
+    private static final long PATIENCE_SECONDS = 30;
+
+    private final Node node;
+    private final Loop loop;
+    private final long intervalNanos;
+
+    CycleCollector(Node node, Loop loop, long intervalMillis) {
+        this.node = node;
+        this.loop = loop;
+        intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    }
+
+    void start() {
+        rest();
+    }
+
+    private void rest() {
+        loop.execute(() -> loop.schedule(
+                intervalNanos,
+                () -> node.report(report -> {
+                    if (report.replicas().stream()
+                            .anyMatch(replica -> replica.group() == Charter.KEEPERS && replica.isServing())) {
+                        Thread.ofPlatform().name("vatline-cycles").daemon().start(this::collect);
+                    } else {
+                        rest();
+                    }
+                })));
+    }
+
+    private void collect() {
+        try {
+            Probe probe = new Probe(node.administration(), CycleCollector::await, (_, _) -> {});
+            var search = new Cycles.Search(
+                    new SecureRandom().nextLong(), Runtime.getRuntime().maxMemory() / HEAP_SHARE);
+            long objects = Cycles.collect(probe, search, 0).objectCount();
+            if (objects > 0) {
+                LOG.info("Collected {} that only cycles held", Words.count(objects, "object"));
+            }
+        } catch (IllegalStateException failure) {
+            LOG.warn("Cycles were not collected this time: {}. See `vatline cycles --help`", failure.getMessage());
+        } catch (RuntimeException bug) {
+            LOG.error("The search for cycles failed", bug);
+        } finally {
+            rest();
+        }
+    }
+
+    private static AdminReply await(CompletableFuture<AdminReply> reply) {
+        return reply.completeOnTimeout(
+                        new AdminReply.Unavailable("this node is stopping"), PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+}

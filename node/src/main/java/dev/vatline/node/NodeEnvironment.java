@@ -1,0 +1,27 @@
+package dev.vatline.node;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.Storage;
+import dev.vatline.node.load.Cpu;
+import dev.vatline.node.telemetry.Usage;
+import dev.vatline.platform.Dialer;
+import dev.vatline.platform.Loop;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Everything outside itself that a node touches, real or simulated.
+ *
+ * @param loops connections must be accepted on the first
+ * @param control a loop that runs no kernel, for the control path
+ * @param seed must differ at each start
+ */
+public record NodeEnvironment(
+        List<Loop> loops,
+        Loop control,
+        Dialer dialer,
+        Storage storage,
+        LogTuning logTuning,
+        long seed,
+        Supplier<Usage> usage,
+        Cpu cpu) {}

@@ -1,0 +1,230 @@
+package dev.vatline.node.ahead;
+
+import dev.vatline.base.MalformedException;
+import dev.vatline.kernel.MergeProgress;
+import dev.vatline.log.Leadership;
+import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.peer.PeerMessage.LinkPacket;
+import dev.vatline.node.peer.Sender;
+import dev.vatline.platform.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** One term of a leader: its rollback, when it runs ahead, and what it does about a need that is overdue or dead. */
+final class AheadTerm {
+    private static final long TICK_NANOS = 25_000_000;
+    private static final long ASK_AGAIN_MILLIS = 100;
+
+    /** After trouble, it does not run ahead for this long. */
+    private static final long PAUSE_MILLIS = 1_000;
+
+    /** Longer than an election takes. */
+    private static final long PROBLEM_MILLIS = 5_000;
+
+    final long term;
+    final LeaderFinality finality;
+
+    private final Loop loop;
+    private final Fates fates;
+    private final Neighbours neighbours;
+    private final RunAhead.Host host;
+    private final Rollback rollback;
+    private final EarlyArrivals arrivals;
+    private final List<Runnable> whenCertain = new ArrayList<>(0);
+    private long sendsFromMillis = Long.MIN_VALUE;
+    private long takesFromMillis = Long.MIN_VALUE;
+    private long askFromMillis = Long.MIN_VALUE;
+    private long promptMillis;
+    private boolean isOpen;
+    private boolean isTicking;
+    private boolean hasEnded;
+
+    AheadTerm(
+            Leadership log,
+            long term,
+            Loop loop,
+            Fates fates,
+            Neighbours neighbours,
+            long undoBytes,
+            RunAhead.Host host) {
+        this.term = term;
+        this.loop = loop;
+        this.fates = fates;
+        this.neighbours = neighbours;
+        this.host = host;
+        rollback = new Rollback(log, term, fates);
+        finality = new LeaderFinality(log, term, loop, fates, undoBytes);
+        arrivals = new EarlyArrivals(loop, fates, this::takesEarly, this::deliver);
+        promptMillis = loop.steadyMillis();
+    }
+
+    /** Acts on the fates that are known. */
+    void advance() {
+        if (hasEnded) {
+            return;
+        }
+        if (!isOpen) {
+            useRows(this::rollBack);
+            return;
+        }
+        finality.advance();
+        for (BatchId need : finality.awaited()) {
+            if (fates.isDead(need) && !hasEnded) {
+                end();
+                finality.die();
+                host.startOver(need.kernel());
+            } else if (fates.isGone(need.kernel()) && !hasEnded) {
+                // Nobody is left to say its fate, and only a Rollback may decide it.
+                end();
+                host.startOver(need.kernel());
+            }
+        }
+        arrivals.advance();
+        while (!hasEnded && !whenCertain.isEmpty() && finality.isCertain()) {
+            whenCertain.removeFirst().run();
+        }
+    }
+
+    void end() {
+        hasEnded = true;
+        finality.end();
+    }
+
+    void recall(long oldTerm) {
+        useRows(() -> rollback.recall(oldTerm));
+    }
+
+    /** Returns the number of the present batch if it may send to a kernel early, and otherwise {@link LinkPacket#FINAL}. */
+    long sendEarly(int receiver) {
+        if (!neighbours.has(receiver) || isRetiring()) {
+            return LinkPacket.FINAL;
+        }
+        if (finality.isLate() || finality.hasSlowDisk()) {
+            sendsFromMillis = loop.steadyMillis() + PAUSE_MILLIS;
+        }
+        return loop.steadyMillis() >= sendsFromMillis && finality.maySendEarly()
+                ? finality.sendEarly(receiver)
+                : LinkPacket.FINAL;
+    }
+
+    void arrive(Sender sender, LinkPacket link) {
+        arrivals.arrive(sender, link);
+        if (!arrivals.isEmpty()) {
+            keepTicking();
+        }
+    }
+
+    void whenCertain(Runnable task) {
+        if (!isOpen || finality.isCertain()) {
+            task.run();
+        } else {
+            whenCertain.add(task);
+        }
+    }
+
+    String problem() {
+        List<BatchId> awaited = isOpen ? finality.awaited() : rollback.awaited();
+        return awaited.isEmpty() || loop.steadyMillis() - promptMillis < PROBLEM_MILLIS
+                ? ""
+                : "it has run calls that kernel %d had not yet saved, and waits to hear whether they were"
+                        .formatted(awaited.getFirst().kernel());
+    }
+
+    private void rollBack() {
+        isOpen = rollback.advance();
+        if (isOpen) {
+            host.open(finality);
+        } else {
+            ask(rollback.awaited());
+            keepTicking();
+        }
+    }
+
+    /** Reports a failure of the work, unless the term has ended, as it has after a disk error. */
+    private void useRows(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException | AssertionError e) {
+            if (!hasEnded) {
+                host.failed(e);
+                hasEnded = !isOpen;
+            }
+        }
+    }
+
+    /** Asks the kernel too, since its merge can begin before this node's map shows the retirement. */
+    private boolean isRetiring() {
+        KernelDriver driver = host.driver();
+        return fates.isRetiring(fates.kernel)
+                || (driver != null && driver.kernel().mergeProgress().compareTo(MergeProgress.MERGING) >= 0);
+    }
+
+    private boolean takesEarly() {
+        if (finality.isTooLargeToUndo()) {
+            takesFromMillis = loop.steadyMillis() + PAUSE_MILLIS;
+        }
+        return loop.steadyMillis() >= takesFromMillis;
+    }
+
+    private void deliver(Sender sender, LinkPacket link) {
+        if (hasEnded) {
+            return;
+        }
+        boolean isFinal = arrivals.isFinal(link);
+        try {
+            host.deliver(link, isFinal, driver -> {
+                if (!isFinal) {
+                    need(EarlyArrivals.batchOf(link), driver);
+                }
+            });
+        } catch (MalformedException e) {
+            sender.reject(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void need(BatchId batch, KernelDriver driver) {
+        if (!finality.canNeed()) {
+            driver.sealNow();
+        }
+        if (finality.isCertain()) {
+            promptMillis = loop.steadyMillis();
+        }
+        finality.need(batch);
+        keepTicking();
+    }
+
+    private void ask(List<BatchId> needs) {
+        if (loop.steadyMillis() >= askFromMillis && !needs.isEmpty()) {
+            askFromMillis = loop.steadyMillis() + ASK_AGAIN_MILLIS;
+            needs.forEach(fates::ask);
+        }
+    }
+
+    private void keepTicking() {
+        if (!isTicking) {
+            isTicking = true;
+            loop.schedule(TICK_NANOS, this::tick);
+        }
+    }
+
+    private void tick() {
+        isTicking = false;
+        advance();
+        if (hasEnded || !isOpen) {
+            return;
+        }
+        List<BatchId> overdue = finality.isLate() ? finality.awaited() : List.of();
+        ask(Stream.concat(overdue.stream(), arrivals.awaited()).toList());
+        if (overdue.isEmpty()) {
+            promptMillis = loop.steadyMillis();
+        }
+        KernelDriver driver = host.driver();
+        if (driver != null && finality.wantsSeal()) {
+            driver.confirm(() -> {});
+        }
+        if (!finality.isCertain() || !arrivals.isEmpty()) {
+            keepTicking();
+        }
+    }
+}

@@ -1,0 +1,324 @@
+package dev.vatline.node.ahead;
+
+import dev.vatline.base.Rows;
+import dev.vatline.log.Leadership;
+import dev.vatline.log.Replica;
+import dev.vatline.log.store.View;
+import dev.vatline.node.ahead.AheadRows.Undo;
+import dev.vatline.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The leadership that a kernel runs on. Where the log's says that a batch has committed, this one says that it is final.
+ *
+ * <p>A batch that is too large to undo stays out of the log until its needs are final, and the kernel waits.
+ */
+final class LeaderFinality implements Leadership {
+    private static final int MOST_PENDING = 256;
+
+    /** A batch is late if it takes this much longer than storing one usually does. */
+    private static final long SLACK_MILLIS = 50;
+
+    private static final long SLOW_SYNC_MILLIS = 10;
+
+    private static final class Pending {
+        final List<BatchId> needs = new ArrayList<>(0);
+        final List<Integer> receivers = new ArrayList<>(0);
+        final List<Runnable> callbacks = new ArrayList<>(1);
+
+        /** Zero if no other kernel and no follower has to know of it. */
+        long number;
+
+        long bytes;
+        long sinceMillis;
+        boolean isStored;
+        boolean isFinal;
+    }
+
+    private final Leadership log;
+    private final long term;
+    private final Loop loop;
+    private final Fates fates;
+    private final long backlogBytes;
+    private final UndoRows rows;
+    private final AheadRows ownRows;
+    private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+    private final ArrayDeque<Long> undoNumbers = new ArrayDeque<>();
+    private final Set<Integer> receivers = new LinkedHashSet<>();
+    private Pending open = new Pending();
+    private long lastNumber;
+    private long lastNeedyNumber;
+    private long finalThrough;
+    private long pendingBytes;
+
+    /** How long storing a batch usually takes. It is negative until one has been stored. */
+    private long storeMillis = -1;
+
+    /** The slowest replica's sync, averaged over a few dozen batches. */
+    private double syncMillis;
+
+    private boolean hasEnded;
+
+    /** @param undoBytes the most that it takes to undo a batch that is in the log */
+    LeaderFinality(Leadership log, long term, Loop loop, Fates fates, long undoBytes) {
+        this.log = log;
+        this.term = term;
+        this.loop = loop;
+        this.fates = fates;
+        backlogBytes = 16 * undoBytes;
+        rows = new UndoRows(log.rows(), undoBytes);
+        ownRows = new AheadRows(log.rows());
+    }
+
+    /** Whether a need can be added now. If not, the present batch must first be sealed. */
+    boolean canNeed() {
+        return rows.canRecord();
+    }
+
+    /** Comes before the kernel is given an early packet. */
+    void need(BatchId batch) {
+        rows.record();
+        if (open.needs.isEmpty()) {
+            open.sinceMillis = loop.steadyMillis();
+        }
+        open.needs.removeIf(need ->
+                need.kernel() == batch.kernel() && need.term() == batch.term() && need.number() <= batch.number());
+        open.needs.add(batch);
+    }
+
+    /** Whether nothing that the kernel has seen can turn out dead. */
+    boolean isCertain() {
+        if (!open.needs.isEmpty()) {
+            open.needs.removeIf(fates::isFinal);
+        }
+        return lastNeedyNumber <= finalThrough && open.needs.isEmpty();
+    }
+
+    /** The undecided needs of the oldest batch that is not final. */
+    List<BatchId> awaited() {
+        return oldest().needs.stream().filter(need -> !fates.isFinal(need)).toList();
+    }
+
+    /** Whether the oldest batch should have been final by now. */
+    boolean isLate() {
+        return (!pending.isEmpty() || !open.needs.isEmpty())
+                && loop.steadyMillis() - oldest().sinceMillis > storeMillis + SLACK_MILLIS;
+    }
+
+    /** Whether some replica's syncs are so slow that the whole of its region would feel them. */
+    boolean hasSlowDisk() {
+        return syncMillis > SLOW_SYNC_MILLIS;
+    }
+
+    boolean isTooLargeToUndo() {
+        return rows.hasOverflowed();
+    }
+
+    /** Whether another seal would commit a batch that has waited, or delete rows that are no longer needed. */
+    boolean wantsSeal() {
+        return isCertain() && !(open.callbacks.isEmpty() && undoNumbers.isEmpty());
+    }
+
+    /** Whether sending early saves a wait and is likely to be safe: followers in two other regions keep up, and the log is not strained. */
+    boolean maySendEarly() {
+        return (rows.writtenBytes() > 0 || !pending.isEmpty() || !isCertain())
+                && storeMillis >= 0
+                && !mustWait()
+                && !isStrained()
+                && releasers().size() >= 2;
+    }
+
+    /** Notes that the present batch sends to a kernel early, and returns its number. */
+    long sendEarly(int receiver) {
+        if (!open.receivers.contains(receiver)) {
+            open.receivers.add(receiver);
+        }
+        return lastNumber + 1;
+    }
+
+    /** Runs the callbacks of the batches that have become final. */
+    void advance() {
+        while (!hasEnded && !pending.isEmpty() && isFinal(pending.element())) {
+            Pending batch = pending.remove();
+            batch.isFinal = true;
+            pendingBytes -= batch.bytes;
+            finalThrough = Math.max(finalThrough, batch.number);
+            receivers.addAll(batch.receivers);
+            batch.callbacks.forEach(Runnable::run);
+        }
+        if (finalThrough > 0) {
+            fates.decide(term, finalThrough, Fates.OPEN);
+            fates.announce(term, receivers);
+            receivers.clear();
+        }
+    }
+
+    /** Says that the oldest batch is dead, and so all after it. Those who wait for them can then start over at once. */
+    void die() {
+        fates.decide(term, finalThrough, finalThrough);
+    }
+
+    void end() {
+        hasEnded = true;
+    }
+
+    @Override
+    public Rows rows() {
+        return rows;
+    }
+
+    @Override
+    public void commit(Runnable then) {
+        seal(then, false);
+    }
+
+    @Override
+    public void confirm(Runnable then) {
+        seal(then, true);
+    }
+
+    @Override
+    public void confirmMembers(List<Integer> voters, Runnable then) {
+        log.confirmMembers(voters, then);
+    }
+
+    @Override
+    public boolean isSpread() {
+        return log.isSpread();
+    }
+
+    @Override
+    public int releaserFor(int destination) {
+        return mustWait() ? Replica.NOBODY : log.releaserFor(destination);
+    }
+
+    @Override
+    public void delegate(int releaser, byte[] packet, Runnable fallback) {
+        Pending batch = open;
+        long awaited = isCertain() || batch.needs.isEmpty() ? lastNeedyNumber : lastNumber + 1;
+        log.delegate(releaser, new Briefing.Delegated(term, finalThrough, awaited, packet).encode(), () -> {
+            if (batch.isFinal) {
+                fallback.run();
+            } else {
+                batch.callbacks.add(fallback);
+            }
+        });
+    }
+
+    @Override
+    public long slowestSyncMillis() {
+        return log.slowestSyncMillis();
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return log.isBacklogged()
+                || (!isCertain() && (mustWait() || pending.size() >= MOST_PENDING || pendingBytes >= backlogBytes));
+    }
+
+    @Override
+    public boolean isStrained() {
+        return log.isStrained() || (pendingBytes >= backlogBytes / 4 && !isCertain());
+    }
+
+    @Override
+    public View view() {
+        return log.view();
+    }
+
+    /** The followers in other regions that keep up. */
+    private List<Integer> releasers() {
+        List<Integer> releasers = new ArrayList<>(2);
+        for (int node : fates.holders(fates.kernel)) {
+            if (log.releaserFor(node) == node) {
+                releasers.add(node);
+            }
+        }
+        return releasers;
+    }
+
+    private boolean mustWait() {
+        return rows.hasOverflowed() && !isCertain();
+    }
+
+    private Pending oldest() {
+        return pending.isEmpty() ? open : pending.element();
+    }
+
+    private boolean isFinal(Pending batch) {
+        return batch.isStored && (batch.needs.isEmpty() || batch.needs.stream().allMatch(fates::isFinal));
+    }
+
+    /** Seals that had to wait join one batch. That batch is always confirmed, in case one of them asked for it. */
+    private void seal(Runnable then, boolean confirms) {
+        Pending batch = open;
+        batch.callbacks.add(then);
+        if (hasEnded || mustWait()) {
+            return;
+        }
+        boolean isWritten = store(batch);
+        open = new Pending();
+        batch.sinceMillis = loop.steadyMillis();
+        pending.add(batch);
+        pendingBytes += batch.bytes;
+        Runnable stored = () -> {
+            batch.isStored = true;
+            if (isWritten) {
+                noteStoreTime(loop.steadyMillis() - batch.sinceMillis);
+            }
+            advance();
+        };
+        if (confirms || batch.callbacks.size() > 1) {
+            log.confirm(stored);
+        } else {
+            log.commit(stored);
+        }
+    }
+
+    /** Adds to a batch what the next leader and the followers must know of it. Returns whether it has any rows. */
+    private boolean store(Pending batch) {
+        boolean isCertain = isCertain();
+        batch.bytes = rows.writtenBytes();
+        byte[] notes = rows.endBatch();
+        boolean isNumbered = !batch.receivers.isEmpty() || !batch.needs.isEmpty() || (!isCertain && batch.bytes > 0);
+        boolean hasRemoved = removeUndos(isCertain ? lastNumber : finalThrough);
+        if (isNumbered) {
+            batch.number = ++lastNumber;
+            lastNeedyNumber = batch.needs.isEmpty() ? lastNeedyNumber : batch.number;
+            if (!isCertain) {
+                ownRows.add(new Undo(term, batch.number, batch.needs, notes));
+                undoNumbers.add(batch.number);
+            }
+            if (!batch.receivers.isEmpty()) {
+                ownRows.setLastEarly(term, batch.number);
+            }
+        }
+        if (isNumbered || hasRemoved) {
+            byte[] briefing =
+                    new Briefing.Stored(term, finalThrough, batch.number, batch.needs, batch.receivers).encode();
+            releasers().forEach(follower -> log.delegate(follower, briefing, () -> {}));
+        }
+        if (!isCertain) {
+            rows.record();
+        }
+        return isNumbered || hasRemoved || batch.bytes > 0;
+    }
+
+    private boolean removeUndos(long through) {
+        int before = undoNumbers.size();
+        while (!undoNumbers.isEmpty() && undoNumbers.element() <= through) {
+            ownRows.removeUndo(term, undoNumbers.remove());
+        }
+        return undoNumbers.size() < before;
+    }
+
+    /** The usual time falls at once and rises slowly, so that one stall does not raise it much. */
+    private void noteStoreTime(long millis) {
+        storeMillis = storeMillis < 0 ? millis : Math.min(millis, storeMillis + 1 + storeMillis / 16);
+        syncMillis += ((double) Math.min(log.slowestSyncMillis(), 2 * SLOW_SYNC_MILLIS) - syncMillis) / 32;
+    }
+}

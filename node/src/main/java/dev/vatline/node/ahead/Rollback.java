@@ -1,0 +1,103 @@
+package dev.vatline.node.ahead;
+
+import dev.vatline.log.Leadership;
+import dev.vatline.node.ahead.AheadRows.Undo;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A new leader's first job. It learns the fates of the batches that earlier leaders left undecided, and undoes those that
+ * are dead. Meanwhile it tells others what it knows so far. A batch needs only batches that were sealed before it, so two
+ * leaders never wait for each other.
+ *
+ * <p>A kernel that is gone cannot be asked, so its undecided batches count as final. A retired one had stopped running ahead,
+ * and whatever needed a dead batch of its was undone before it left. An abandoned one's batches may already have had effects
+ * elsewhere. Only the present leader may reason so, since any other replica may still hold a batch that has been undone.
+ */
+final class Rollback {
+    private final Leadership log;
+    private final long term;
+    private final Fates fates;
+    private final AheadRows rows;
+
+    /** The kernels that were seen to be gone, and whether this replica has been confirmed as leader since. */
+    private final Map<Integer, Boolean> gone = new HashMap<>();
+
+    private List<Undo> undos;
+
+    /** How many of them are known to be final. */
+    private int finals;
+
+    Rollback(Leadership log, long term, Fates fates) {
+        this.log = log;
+        this.term = term;
+        this.fates = fates;
+        rows = new AheadRows(log.rows());
+        undos = rows.undos();
+        fates.askedTerms().forEach(this::recall);
+    }
+
+    /** Goes as far as the known fates allow, and returns whether the kernel may be opened. */
+    boolean advance() {
+        if (undos.isEmpty()) {
+            return true;
+        }
+        long oldTerm = undos.getFirst().term();
+        while (finals < undos.size() && isFinal(undos.get(finals))) {
+            finals++;
+        }
+        if (finals == undos.size() || undos.get(finals).needs().stream().anyMatch(fates::isDead)) {
+            undoTheRest(oldTerm);
+        }
+        recall(oldTerm);
+        for (BatchId need : awaited()) {
+            if (fates.isGone(need.kernel()) && gone.putIfAbsent(need.kernel(), false) == null) {
+                log.confirm(() -> gone.put(need.kernel(), true));
+            }
+        }
+        return undos.isEmpty();
+    }
+
+    /** The last undecided need on each kernel. */
+    List<BatchId> awaited() {
+        Map<Integer, BatchId> last = new LinkedHashMap<>();
+        undos.stream()
+                .skip(finals)
+                .flatMap(undo -> undo.needs().stream())
+                .filter(need -> !countsAsFinal(need))
+                .forEach(need -> last.put(need.kernel(), need));
+        return List.copyOf(last.values());
+    }
+
+    /** Reads the fates of an earlier term. A leader's rows hold every batch of that term that will ever be stored. */
+    void recall(long oldTerm) {
+        if (oldTerm < term) {
+            long last = rows.lastEarly(oldTerm);
+            boolean isUndecided = finals < undos.size() && undos.getFirst().term() == oldTerm;
+            fates.decide(oldTerm, isUndecided ? Math.min(last, undos.get(finals).number() - 1) : last, last);
+        }
+    }
+
+    private boolean isFinal(Undo undo) {
+        return undo.number() <= fates.finalThrough(undo.term())
+                || undo.needs().stream().allMatch(this::countsAsFinal);
+    }
+
+    private boolean countsAsFinal(BatchId need) {
+        return fates.isFinal(need) || (gone.getOrDefault(need.kernel(), false) && !fates.isDead(need));
+    }
+
+    /** Undoes the dead batches in one commit. The kernel can open at once, since its own batches come after that one. */
+    private void undoTheRest(long oldTerm) {
+        List<Undo> dead = undos.subList(finals, undos.size());
+        dead.reversed().forEach(undo -> UndoRows.undo(log.rows(), undo.notes()));
+        if (!dead.isEmpty() && rows.lastEarly(oldTerm) >= dead.getFirst().number()) {
+            rows.setLastEarly(oldTerm, dead.getFirst().number() - 1);
+        }
+        undos.forEach(undo -> rows.removeUndo(oldTerm, undo.number()));
+        undos = List.of();
+        log.commit(() -> {});
+    }
+}

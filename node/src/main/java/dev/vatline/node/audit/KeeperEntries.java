@@ -1,0 +1,97 @@
+package dev.vatline.node.audit;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Rows;
+import dev.vatline.node.access.Token;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.values.directory.AuditEntry;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Locale;
+
+/** The keepers' part of the audit log, a row for each entry. What is added is saved with the group's next commit. */
+public record KeeperEntries(Rows rows) {
+    private static final byte SPACE = 2;
+    private static final int PAGE_ENTRIES = 200;
+
+    /** Adding an entry again changes only its outcome. */
+    public void add(AuditEntry entry) {
+        int number = List.of(entry.who(), entry.action(), entry.subject(), entry.detail())
+                .hashCode();
+        rows.put(key(entry.timeMillis(), Integer.toUnsignedLong(number)), encode(List.of(entry)));
+    }
+
+    public void add(long timeMillis, String who, Amendment amendment) {
+        List<String> words = describe(amendment);
+        add(new AuditEntry(timeMillis, who, words.get(0), words.get(1), words.get(2), AuditEntry.DONE));
+    }
+
+    public AdminReply.Entries read(AdminRequest.ReadEntries from) {
+        List<Rows.Row> page =
+                rows.scan(key(from.fromMillis(), from.fromNumber()), key(Long.MAX_VALUE, 0), PAGE_ENTRIES, false);
+        ByteBuffer last =
+                ByteBuffer.wrap(page.isEmpty() ? key(0, 0) : page.getLast().key());
+        return new AdminReply.Entries(
+                page.stream().flatMap(row -> decode(row.value()).stream()).toList(),
+                last.getLong(1),
+                last.getLong(1 + Long.BYTES) + 1);
+    }
+
+    static byte[] encode(List<AuditEntry> entries) {
+        return new Encoder()
+                .list(
+                        entries,
+                        (entry, out) -> out.number(entry.timeMillis())
+                                .text(entry.who())
+                                .text(entry.action())
+                                .text(entry.subject())
+                                .text(entry.detail())
+                                .text(entry.outcome()))
+                .finish();
+    }
+
+    static List<AuditEntry> decode(byte[] bytes) {
+        return Decoder.whole(
+                bytes,
+                all -> all.list(
+                        in -> new AuditEntry(in.number(), in.text(), in.text(), in.text(), in.text(), in.text())));
+    }
+
+    /** The action, its subject and its detail. */
+    private static List<String> describe(Amendment amendment) {
+        return switch (amendment) {
+            case Amendment.Add add -> List.of("node add", add.name(), "in " + add.region() + " at " + add.address());
+            case Amendment.Drain(String name) -> List.of("node drain", name, "");
+            case Amendment.Replace it -> List.of("node replace", it.dead(), "by " + it.name() + " at " + it.address());
+            case Amendment.Abandon it -> List.of("abandon", "kernels " + it.kernels(), it.region());
+            case Amendment.Repaired it -> List.of("abandon", "kernels " + it.kernels(), "the repairs have ended");
+            case Amendment.Retire it -> List.of("retire", "kernels " + it.kernels(), it.region());
+            case Amendment.Keep it -> List.of("retire", "kernels " + it.kernels(), "cancelled");
+            case Amendment.Advance it ->
+                List.of(
+                        "retire",
+                        "kernels " + List.of(it.kernel()),
+                        it.stage().name().toLowerCase(Locale.ROOT));
+            case Amendment.Place it ->
+                List.of("placement", it.placement().name().toLowerCase(Locale.ROOT), "");
+            case Amendment.Issue(Token token) ->
+                List.of(
+                        "token create",
+                        token.name(),
+                        "holder " + token.grant().holder() + ", names "
+                                + token.grant().names() + (token.grant().administer() ? ", may administer" : ""));
+            case Amendment.Revoke(String name) -> List.of("token revoke", name, "");
+        };
+    }
+
+    private static byte[] key(long timeMillis, long number) {
+        return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+                .put(SPACE)
+                .putLong(timeMillis)
+                .putLong(number)
+                .array();
+    }
+}

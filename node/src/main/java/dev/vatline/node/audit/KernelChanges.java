@@ -1,0 +1,77 @@
+package dev.vatline.node.audit;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.examine.Breakage;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.kernel.order.Repair;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.diagnosis.Incident;
+import dev.vatline.node.diagnosis.Words;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Makes an operator's changes in a kernel, and adds those that took effect to the audit log. */
+public record KernelChanges(Kernel kernel, String who) {
+    /** Failures and parked turns that are alike share an entry. */
+    private record Kind(String vat, String type) {}
+
+    /** Returns how many of the parked turns and failures were there to be dealt with. */
+    public int decide(AdminRequest.Decide request) {
+        Map<Kind, List<String>> decided = new LinkedHashMap<>();
+        for (long id : request.ids()) {
+            Kind kind = kindOf(id);
+            boolean isDone = switch (request.action()) {
+                case RETRY -> kernel.retry(id);
+                case DISMISS -> kernel.dismiss(id);
+                case FAIL -> kernel.fail(id, request.reason());
+            };
+            if (isDone) {
+                decided.computeIfAbsent(kind, _ -> new ArrayList<>()).add(Incident.show(id));
+            }
+        }
+        String action = request.action().name().toLowerCase(Locale.ROOT);
+        String reason = request.reason().isEmpty() ? "" : ": " + request.reason();
+        decided.forEach(
+                (kind, ids) -> kernel.audit(who, action, kind.vat, kind.type + " " + String.join(" ", ids) + reason));
+        return decided.values().stream().mapToInt(List::size).sum();
+    }
+
+    public boolean breakPromise(Breakage order) {
+        boolean isBroken = kernel.breakPromise(order);
+        if (isBroken) {
+            kernel.audit(who, "break", Names.show(order.name()), order.reason());
+        }
+        return isBroken || kernel.hasJustBroken(order);
+    }
+
+    /** Only renewals are an operator's choice. The other repairs follow from an abandonment, which has its own entry. */
+    public boolean repair(AdminRequest.MakeRepairs order) {
+        long renewals = order.batch().repairs().stream()
+                .filter(repair ->
+                        repair instanceof Repair.Renew renew && renew.holder() != Names.systemVat(order.kernel()))
+                .count();
+        boolean isRepaired = kernel.repair(order.batch());
+        if (isRepaired && renewals > 0) {
+            kernel.audit(who, "renew", "kernel " + order.kernel(), Words.count(renewals, "stranded reference"));
+        }
+        return isRepaired;
+    }
+
+    private Kind kindOf(long id) {
+        Query rows = Query.of(Range.row(Space.FAILURES, 0, id), Range.row(Space.PARKED_TURNS, 0, id));
+        return switch (kernel.examine(rows).facts().stream().findFirst().orElse(null)) {
+            case Fact.Failed failed ->
+                new Kind(failed.failure().vatName(), failed.failure().failure().type());
+            case Fact.Parked parked ->
+                new Kind(parked.turn().vatName(), parked.turn().failure().type());
+            case null, default -> new Kind("", "");
+        };
+    }
+}

@@ -1,0 +1,88 @@
+package dev.vatline.node.diagnosis;
+
+import dev.vatline.base.Limits;
+import dev.vatline.base.Names;
+import dev.vatline.kernel.examine.Fact;
+import dev.vatline.kernel.examine.Query;
+import dev.vatline.kernel.examine.Range;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.values.PlainValues;
+import dev.vatline.values.directory.AuditEntry;
+import dev.vatline.wire.Value;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The changes that operators have made, oldest first, out of every kernel and the keepers.
+ *
+ * @param silent the groups that did not answer, whose entries are missing
+ */
+public record AuditLog(List<Line> entries, List<String> silent) {
+    /** An {@link AuditEntry}, with its time in ISO 8601. */
+    public record Line(String time, String who, String action, String subject, String detail, String outcome) {}
+
+    public static AuditLog read(Probe probe, Instant since) {
+        long fromMillis = Math.max(0, since.toEpochMilli());
+        List<AuditEntry> entries = new ArrayList<>();
+        boolean hasKeepers = readKeepers(probe, fromMillis, entries);
+        Map<Integer, Query> tables = new LinkedHashMap<>();
+        for (int kernel : probe.hosts()) {
+            Range rows = TableKeys.range(
+                    Names.host(kernel),
+                    AuditEntry.TABLE,
+                    TableKeys.ofNumber(fromMillis),
+                    TableKeys.ofNumber(Long.MAX_VALUE));
+            tables.put(kernel, Query.of(rows).withValues(Limits.VALUE_BYTES));
+        }
+        probe.sweep(tables, (_, fact) -> entries.add(entry((Fact.Saved) fact)));
+
+        List<String> silent = new ArrayList<>(
+                probe.silentKernels().stream().map(Charter::show).toList());
+        if (!hasKeepers) {
+            silent.add(Charter.show(Charter.KEEPERS));
+        }
+        return new AuditLog(
+                entries.stream()
+                        .sorted(Comparator.comparingLong(AuditEntry::timeMillis))
+                        .map(entry -> new Line(
+                                Instant.ofEpochMilli(entry.timeMillis()).toString(),
+                                entry.who(),
+                                entry.action(),
+                                entry.subject(),
+                                entry.detail(),
+                                entry.outcome()))
+                        .toList(),
+                silent);
+    }
+
+    private static boolean readKeepers(Probe probe, long fromMillis, List<AuditEntry> entries) {
+        var next = new AdminRequest.ReadEntries(fromMillis, 0);
+        while (probe.ask(Charter.KEEPERS, next) instanceof AdminReply.Entries page) {
+            if (page.entries().isEmpty()) {
+                return true;
+            }
+            entries.addAll(page.entries());
+            next = new AdminRequest.ReadEntries(page.nextMillis(), page.nextNumber());
+        }
+        return false;
+    }
+
+    private static AuditEntry entry(Fact.Saved row) {
+        var fields = (Map<?, ?>) Objects.requireNonNull(
+                PlainValues.of(new Value(row.value().bytes(), row.value().references())));
+        return new AuditEntry(
+                ((Number) Objects.requireNonNull(fields.get("timeMillis"))).longValue(),
+                String.valueOf(fields.get("who")),
+                String.valueOf(fields.get("action")),
+                String.valueOf(fields.get("subject")),
+                String.valueOf(fields.get("detail")),
+                String.valueOf(fields.get("outcome")));
+    }
+}

@@ -1,0 +1,144 @@
+package dev.vatline.node.diagnosis;
+
+import dev.vatline.kernel.examine.ObjectGraph;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRequest.Copy.Step;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Labels;
+import dev.vatline.platform.wire.ClusterMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+
+/** Reads the graph of all objects at one consistent cut, which is made as a backup's is. It blocks. */
+final class GraphCut {
+    private static final int KERNELS_AT_ONCE = 16;
+    private static final int MOST_ATTEMPTS = 5;
+
+    /** About what an object, an entry or an edge costs the heap, with the search's own copies. */
+    private static final int ITEM_BYTES = 250;
+
+    private record Asked(int kernel, CompletableFuture<AdminReply> reply) {}
+
+    private final Probe probe;
+    private final long id;
+    private final Map<Integer, Integer> terms;
+    private final ObjectGraph graph = new ObjectGraph();
+    private final Map<Integer, Long> partsRead = new HashMap<>();
+    private final long heapBytes;
+
+    private GraphCut(Probe probe, long id, Map<Integer, Integer> terms, long heapBytes) {
+        this.terms = terms;
+        this.probe = probe;
+        this.id = id;
+        this.heapBytes = heapBytes;
+    }
+
+    /**
+     * Throws {@link IllegalStateException} unless every kernel took part. If a leader changes, it starts again.
+     *
+     * @param random a number that no other search has had
+     * @param heapBytes how much memory the graph may take
+     */
+    static ObjectGraph read(Probe probe, long random, long heapBytes) {
+        SplittableRandom ids = new SplittableRandom(random);
+        Map<Integer, Integer> terms = probe.currentTerms();
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return read(new GraphCut(probe, ids.nextLong(1, Long.MAX_VALUE), terms, heapBytes));
+            } catch (IllegalStateException failure) {
+                Map<Integer, Integer> earlier = terms;
+                terms = probe.currentTerms();
+                if (attempt == MOST_ATTEMPTS || terms.equals(earlier)) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private static ObjectGraph read(GraphCut cut) {
+        List<Integer> leaderless = cut.probe.kernels().stream()
+                .filter(kernel -> !cut.terms.containsKey(kernel))
+                .toList();
+        if (!leaderless.isEmpty()) {
+            throw new IllegalStateException("every kernel must answer, and these do not: " + leaderless);
+        }
+        try {
+            for (Step step : List.of(Step.PREPARE, Step.CUT, Step.CONFIRM)) {
+                cut.askAll(step, (kernel, reply) -> {
+                    var _ = expect(kernel, reply);
+                    return false;
+                });
+            }
+            cut.checkKernels();
+            cut.askAll(Step.READ, cut::take);
+            return cut.graph;
+        } finally {
+            cut.askAll(Step.END, (_, _) -> false);
+        }
+    }
+
+    /** Asks the kernels in turn, so that none waits long, and each again for as long as {@code hasMore} says. */
+    private void askAll(Step step, BiPredicate<Integer, AdminReply> hasMore) {
+        Deque<Integer> unasked = new ArrayDeque<>(probe.kernels());
+        Deque<Asked> asked = new ArrayDeque<>();
+        while (!(unasked.isEmpty() && asked.isEmpty())) {
+            while (asked.size() < KERNELS_AT_ONCE && !unasked.isEmpty()) {
+                int kernel = unasked.remove();
+                var request = new AdminRequest.Scan(kernel, terms.getOrDefault(kernel, 0), id, step);
+                asked.add(new Asked(kernel, probe.askLater(kernel, request)));
+            }
+            Asked oldest = asked.remove();
+            if (hasMore.test(oldest.kernel, probe.await(oldest.reply))) {
+                unasked.add(oldest.kernel);
+            }
+        }
+    }
+
+    /** A kernel that was added during the cut could hold references. So could a merging one, and a lost one until its repairs. */
+    private void checkKernels() {
+        if (!(probe.ask(Charter.KEEPERS, new AdminRequest.ReadCharter())
+                instanceof AdminReply.Chartered(Charter charter))) {
+            throw new IllegalStateException("the map has no leader");
+        }
+        ClusterMap map = charter.map();
+        if (!map.unrepaired().isEmpty()
+                || map.isAnyMerging()
+                || !map.liveKernels().stream()
+                        .map(ClusterMap.Seat::kernel)
+                        .toList()
+                        .equals(probe.kernels())) {
+            throw new IllegalStateException("the cluster is gaining, retiring or abandoning kernels");
+        }
+    }
+
+    private boolean take(int kernel, AdminReply reply) {
+        AdminReply.Scanned part = expect(kernel, reply);
+        // A question whose answer was lost is asked again, and then gets the part after it.
+        if (part.number() != partsRead.merge(kernel, 1L, Long::sum)) {
+            throw new IllegalStateException("a part of kernel " + kernel + " was lost on its way");
+        }
+        part.facts().forEach(fact -> graph.add(kernel, fact));
+        probe.noteRows(part.rows());
+        if (graph.size() > heapBytes / ITEM_BYTES) {
+            throw new IllegalStateException(
+                    "the cluster has more objects and references than fit in " + Words.size(heapBytes));
+        }
+        return part.rows() > 0;
+    }
+
+    private static AdminReply.Scanned expect(int kernel, AdminReply reply) {
+        return switch (reply) {
+            case AdminReply.Scanned part -> part;
+            case AdminReply.Refused(String reason) ->
+                throw new IllegalStateException("kernel " + kernel + ": " + Labels.printable(reason));
+            default -> throw new IllegalStateException("every kernel must answer, and kernel " + kernel + " does not");
+        };
+    }
+}

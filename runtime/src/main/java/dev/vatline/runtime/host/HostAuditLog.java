@@ -1,0 +1,38 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Promise;
+import dev.vatline.api.Table;
+import dev.vatline.values.directory.AuditEntry;
+import java.util.Objects;
+
+/** One kernel's part of the audit log. An entry is saved by the turn that starts its change, so neither can exist alone. */
+record HostAuditLog(Table<Key, AuditEntry> entries) {
+    private static final int REASON_CHARACTERS = 400;
+
+    record Key(long timeMillis, long id) {}
+
+    Key add(AuditEntry entry, long id) {
+        Key key = new Key(entry.timeMillis(), id);
+        entries.put(key, entry);
+        return key;
+    }
+
+    /** Notes how a change has ended, and passes its result on. */
+    <T> Promise<T> finish(Key key, Promise<T> result) {
+        String outcome = result.failure()
+                .map(failure -> "failed: " + failure.type() + ": " + firstLine(failure.message()))
+                .orElse(AuditEntry.DONE);
+        entries.put(key, Objects.requireNonNull(entries.get(key)).ending(outcome));
+        return result;
+    }
+
+    private static String firstLine(String text) {
+        int[] start = text.lines()
+                .findFirst()
+                .orElse("")
+                .codePoints()
+                .limit(REASON_CHARACTERS)
+                .toArray();
+        return new String(start, 0, start.length);
+    }
+}

@@ -1,0 +1,56 @@
+package dev.vatline.runtime.host;
+
+import dev.vatline.api.Table;
+import java.time.Instant;
+import java.util.stream.IntStream;
+
+/**
+ * An abandoned kernel takes idempotency keys with it, so a retry would look new and run again. Until those keys would have
+ * expired, whatever could be one of them is refused.
+ *
+ * @param expiries for each abandoned kernel, when its last key would have expired
+ */
+record LostKeys(Table<Integer, Instant> expiries, Hosts hosts, Instant now) {
+    private static final String REMEDY =
+            " This lasts until its keys would have expired, or an operator runs `vatline abandon --forget-keys`";
+
+    /** Starts the wait, for the kernels that have just been abandoned. */
+    void start() {
+        abandoned()
+                .filter(kernel -> !expiries.containsKey(kernel))
+                .forEach(kernel -> expiries.put(kernel, now.plus(hosts.keyLifetime())));
+    }
+
+    void forget() {
+        abandoned().forEach(kernel -> expiries.put(kernel, Instant.EPOCH));
+    }
+
+    /** For a key that this shard does not have. */
+    void requireNewKey(String key) {
+        if (mayHaveBeenLost(key)) {
+            throw new Refusals.KeyLost(
+                    "an abandoned kernel would have kept this key, so an earlier attempt may have run."
+                            + " If none did, use another key." + REMEDY);
+        }
+    }
+
+    /** For a session that is about to be made. {@code earlierKernel} is negative if this shard knows of none. */
+    void requireNewSession(String name, int earlierKernel) {
+        if (earlierKernel < 0 ? mayHaveBeenLost(name) : isInDoubt(earlierKernel)) {
+            throw new Refusals.KeyLost("an abandoned kernel may have had the session " + name
+                    + ", whose keyed requests would run again. If you have none to retry, use another name." + REMEDY);
+        }
+    }
+
+    private boolean mayHaveBeenLost(String name) {
+        return hosts.shardNumber(name) != hosts.ownKernel() && abandoned().anyMatch(this::isInDoubt);
+    }
+
+    private boolean isInDoubt(int kernel) {
+        return now.isBefore(expiries.getOrDefault(kernel, Instant.MAX));
+    }
+
+    private IntStream abandoned() {
+        return IntStream.range(0, hosts.topology().regions().size()).filter(hosts.topology()::isAbandoned);
+    }
+}

@@ -1,0 +1,2 @@
+/** Runs programs' turns for a kernel. */
+package dev.vatline.runtime;

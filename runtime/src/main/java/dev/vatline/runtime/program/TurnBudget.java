@@ -1,0 +1,24 @@
+package dev.vatline.runtime.program;
+
+import java.time.Duration;
+
+/**
+ * What one turn may use, besides memory.
+ *
+ * @param steps method calls and loop iterations
+ * @param depth nested calls of the program's own methods
+ * @param time of the processor, and of waiting, inside the JDK's methods too
+ * @param isTrusted whether the code is from the class path. Its garbage is not held against it, and its numbers can have
+ *     any size that fits.
+ */
+record TurnBudget(long steps, int depth, Duration time, boolean isTrusted) {
+    /** Well below the silence after which followers elect a new leader. */
+    private static final Duration TIME = Duration.ofMillis(500);
+
+    static final TurnBudget DEPLOYED = new TurnBudget(50_000_000, 1000, TIME, false);
+    static final TurnBudget CLASS_PATH = new TurnBudget(Long.MAX_VALUE, Integer.MAX_VALUE, TIME, true);
+
+    TurnBudget withTime(Duration limit) {
+        return new TurnBudget(steps, depth, limit, isTrusted);
+    }
+}

@@ -1,0 +1,2 @@
+/** A simulated machine's processor, clock and disk. */
+package dev.vatline.simulator.machine;

@@ -1,0 +1,81 @@
+package dev.vatline.simulator.random;
+
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.platform.wire.ClusterMap;
+import dev.vatline.platform.wire.ClusterMap.Seat;
+import dev.vatline.platform.wire.Retiree;
+import dev.vatline.simulator.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** Retires random kernels of a run, into any region. A later one may be the heir of an earlier one. */
+final class RetiringOperator {
+    private static final int MOST_KERNELS = 3;
+    private static final int EMPTYING_ROUNDS = 5;
+    private static final int MOST_ROUNDS = 30;
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+    private final World world;
+    private final AdminClient admin;
+    private final SplittableRandom dice;
+    private final List<CompletableFuture<?>> unanswered = new ArrayList<>();
+
+    RetiringOperator(World world, AdminClient admin, long seed) {
+        this.world = world;
+        this.admin = admin;
+        dice = new SplittableRandom(seed * 53);
+    }
+
+    /** The requests are spread over about the span. */
+    void start(long spanMillis, boolean staysInRegion) {
+        List<Seat> staying = new ArrayList<>(world.map().liveKernels());
+        long atMillis = 0;
+        for (int count = dice.nextInt(1, MOST_KERNELS + 1); count > 0 && staying.size() > 1; count--) {
+            Seat seat = staying.remove(dice.nextInt(staying.size()));
+            String region = staysInRegion
+                    ? ""
+                    : staying.get(dice.nextInt(staying.size())).region();
+            atMillis += dice.nextLong(spanMillis / 2 + 1);
+            CompletableFuture<AdminReply> answer = new CompletableFuture<>();
+            unanswered.add(answer);
+            world.after(Duration.ofMillis(atMillis), () -> {
+                Amendment retire = new Amendment.Retire(List.of(seat.kernel()), region);
+                world.trace().note("the operator asks for " + retire);
+                var _ = admin.ask(new AdminRequest.Amend(retire), PATIENCE).thenAccept(answer::complete);
+            });
+        }
+    }
+
+    /** A request is rightly refused if the kernel has been abandoned, or no other would be left in the region. */
+    void awaitAnswers() {
+        unanswered.forEach(world::await);
+    }
+
+    /** A vat whose birth kernel is lost cannot move, so its kernel is kept. */
+    void finishAfterLoss() {
+        awaitAnswers();
+        for (int round = 0; round < MOST_ROUNDS; round++) {
+            ClusterMap map = world.map();
+            List<Retiree> unfinished = map.retirees().values().stream()
+                    .filter(retiree -> !map.isRetired(retiree.kernel()))
+                    .toList();
+            if (unfinished.isEmpty()) {
+                return;
+            }
+            for (Retiree retiree : unfinished) {
+                if (retiree.stage() == Retiree.Stage.EMPTYING && round >= EMPTYING_ROUNDS) {
+                    world.await(
+                            admin.ask(new AdminRequest.Amend(new Amendment.Keep(List.of(retiree.kernel()))), PATIENCE));
+                }
+            }
+            world.run(Duration.ofSeconds(2));
+        }
+        throw world.failure("kernels were never retired: " + world.map().retirees());
+    }
+}

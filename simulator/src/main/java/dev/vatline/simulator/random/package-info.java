@@ -1,0 +1,2 @@
+/** Seeded runs of random programs under random faults. */
+package dev.vatline.simulator.random;

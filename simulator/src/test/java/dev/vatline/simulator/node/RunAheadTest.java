@@ -1,0 +1,271 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
+import dev.vatline.api.Table;
+import dev.vatline.base.Rows;
+import dev.vatline.client.Client;
+import dev.vatline.node.Tuning;
+import dev.vatline.node.admin.AdminClient;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.admin.AdminRequest.Copy.Step;
+import dev.vatline.node.admin.ReplicaReport;
+import dev.vatline.node.ahead.AheadRows;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.network.SimulatedNetwork.Cut;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three kernels of the west run ahead of their commits, for a client in the east. */
+class RunAheadTest {
+    private static final List<Integer> WEST_KERNELS = List.of(3, 4, 5);
+    private static final int ROW_CHARACTERS = 100_000;
+
+    interface Station extends Remote {
+        /** Counts a visit, and goes on to the rest. The last station returns its count. */
+        Promise<Integer> visit(List<Station> rest);
+
+        /** Writes this many large rows, over any that there are. */
+        Promise<Integer> fill(int rows, String letter);
+
+        Promise<Integer> haveFilled(Station other, int rows, String letter);
+
+        Promise<Integer> visits();
+    }
+
+    static final class Stop extends Durable<Void> implements Station {
+        private final Table<Integer, String> store = table();
+        private int visits;
+
+        @Override
+        public Promise<Integer> visit(List<Station> rest) {
+            visits++;
+            return rest.isEmpty() ? Promise.of(visits) : rest.getFirst().visit(rest.subList(1, rest.size()));
+        }
+
+        @Override
+        public Promise<Integer> fill(int rows, String letter) {
+            IntStream.range(0, rows).forEach(row -> store.put(row, letter.repeat(ROW_CHARACTERS)));
+            return Promise.of(++visits);
+        }
+
+        @Override
+        public Promise<Integer> haveFilled(Station other, int rows, String letter) {
+            return other.fill(rows, letter);
+        }
+
+        @Override
+        public Promise<Integer> visits() {
+            return Promise.of(visits);
+        }
+    }
+
+    private final World world = World.plan().spreadReplicas().start();
+    private final Client client = world.clientProcess("client", "east", options -> options.onKernel(0))
+            .client();
+    private final List<Station> west =
+            WEST_KERNELS.stream().map(kernel -> create(client, kernel)).toList();
+
+    @Test
+    void tenHopsInOneRegionTakeOneRoundTrip() {
+        assertThat(timeTenHops(world, client, west)).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void itCanBeSwitchedOff() {
+        World plain = World.plan()
+                .spreadReplicas()
+                .tuning(Tuning.DEFAULT.withRunningAhead(false))
+                .start();
+        Client caller = plain.client("east");
+        List<Station> stations =
+                WEST_KERNELS.stream().map(kernel -> create(caller, kernel)).toList();
+
+        assertThat(timeTenHops(plain, caller, stations)).isGreaterThan(Duration.ofMillis(800));
+    }
+
+    @Test
+    void whatRanOnALostBatchIsUndoneAndRunsOnce() {
+        warm();
+        List<Integer> terms = terms();
+        loseNextBatchOf(3);
+
+        CompletableFuture<Integer> answer = client.future(west.getFirst().visit(west.subList(1, 3)));
+        world.run(Duration.ofMillis(500));
+        assertThat(answer).as("nothing leaves the region").isNotDone();
+
+        assertThat(world.await(answer)).isEqualTo(2);
+        assertThat(west).allMatch(station -> client.await(station.visits()) == 2);
+        assertThat(terms()).zipSatisfy(terms, (now, before) -> assertThat(now).isGreaterThan(before));
+    }
+
+    @Test
+    void aBatchThatOutlivesItsLeaderUndoesNothing() {
+        warm();
+        List<Integer> terms = terms();
+        SimulatedNode leader = world.leaderOf(3);
+
+        Promise<Integer> answer = west.getFirst().visit(west.subList(1, 3));
+        world.after(Duration.ofMillis(100), leader::destroy);
+
+        assertThat(client.await(answer)).isEqualTo(2);
+        world.settle();
+        assertThat(terms().subList(1, 3)).isEqualTo(terms.subList(1, 3));
+    }
+
+    @Test
+    void aClientIsNotShownAnOutcomeThatMayBeLost() {
+        Station east = create(client, 1);
+        client.await(east.visits());
+        world.settle();
+        loseNextBatchOf(1);
+
+        CompletableFuture<Integer> answer = client.future(east.visit(List.of()));
+        world.run(Duration.ofMillis(500));
+
+        assertThat(answer).isNotDone();
+        assertThat(world.await(answer)).isEqualTo(1);
+    }
+
+    @Test
+    void aBatchThatIsTooLargeToUndoWaitsForItsNeeds() {
+        client.await(west.getFirst().haveFilled(west.get(1), 8, "a"));
+        world.settle();
+        assertThat(client.await(west.getFirst().haveFilled(west.get(1), 8, "b")))
+                .isEqualTo(2);
+        world.run(Duration.ofSeconds(2));
+        loseNextBatchOf(3);
+
+        assertThat(client.await(west.getFirst().haveFilled(west.get(1), 8, "c")))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aKernelThatWaitsForALeaderlessNeighbourSaysSo() {
+        warm();
+        SimulatedNode leader = world.leaderOf(3);
+        Cut cut = loseNextBatchOf(3);
+        List<SimulatedNode> followers =
+                holdersOf(3).stream().filter(node -> !node.equals(leader)).toList();
+        Cut between = world.network()
+                .partition(
+                        List.of(followers.getLast().host()),
+                        world.hosts().stream()
+                                .filter(host -> !host.equals(followers.getLast().host()))
+                                .toList());
+
+        Promise<Integer> answer = west.getFirst().visit(west.subList(1, 2));
+        world.run(Duration.ofSeconds(7));
+
+        assertThat(reportOf(4).problem()).contains("kernel 3 had not yet saved");
+        cut.mend();
+        between.mend();
+        assertThat(client.await(answer)).isEqualTo(2);
+    }
+
+    @Test
+    void abandoningAKernelFreesTheNeighboursThatWaitForIt() {
+        warm();
+        SimulatedNode leader = world.leaderOf(4);
+        SimulatedNode follower = holdersOf(4).getLast();
+        loseNextBatchOf(4);
+        var _ = west.get(1).visit(west.subList(2, 3));
+        world.run(Duration.ofMillis(100));
+        leader.destroy();
+        follower.destroy();
+        CompletableFuture<Integer> visits = client.future(west.get(2).visits());
+        world.run(Duration.ofSeconds(12));
+        assertThat(visits).isNotDone();
+
+        AdminRequest abandon = new AdminRequest.Amend(new Amendment.Abandon(List.of(1, 4, 7), ""));
+        assertThat(world.await(world.operator("east").ask(abandon))).isEqualTo(new AdminReply.Done());
+
+        assertThat(world.await(visits)).isEqualTo(2);
+    }
+
+    @Test
+    void anEarlyPacketFromAKernelThatHasCutForABackupMakesItsReceiverCut() {
+        warm();
+        AdminClient operator = world.operator("east");
+        BiFunction<Integer, Step, AdminReply> ask = (kernel, step) ->
+                world.await(operator.open(Host.addressOf(world.leaderOf(kernel).name()))
+                        .ask(new AdminRequest.Copy(kernel, 7, step)));
+        assertThat(ask.apply(3, Step.PREPARE)).isEqualTo(new AdminReply.Done());
+        assertThat(ask.apply(4, Step.PREPARE)).isEqualTo(new AdminReply.Done());
+        assertThat(ask.apply(3, Step.CUT)).isEqualTo(new AdminReply.Done());
+
+        client.await(west.getFirst().visit(west.subList(1, 2)));
+
+        assertThat(ask.apply(4, Step.CONFIRM)).isEqualTo(new AdminReply.Done());
+    }
+
+    @Test
+    void atRestOnlyOneRowIsLeftForEachTerm() {
+        warm();
+
+        for (int kernel : WEST_KERNELS) {
+            List<Rows.Row> rows = world.rows(kernel).scan(new byte[] {-2}, new byte[] {-2, -1}, 100, false);
+            assertThat(rows).hasSize(1).allMatch(AheadRows::owns);
+        }
+    }
+
+    private static Duration timeTenHops(World world, Client client, List<Station> stations) {
+        List<Station> rest =
+                IntStream.range(1, 10).mapToObj(hop -> stations.get(hop % 3)).toList();
+        client.await(stations.getFirst().visit(rest));
+        world.settle();
+        long startNanos = world.nowNanos();
+        assertThat(client.await(stations.getFirst().visit(rest))).isEqualTo(8);
+        return Duration.ofNanos(world.nowNanos() - startNanos);
+    }
+
+    private void warm() {
+        client.await(west.getFirst().visit(west.subList(1, 3)));
+        world.settle();
+    }
+
+    /** The leader still hears the other regions and reaches its neighbours, but nothing that it sends gets further. */
+    private Cut loseNextBatchOf(int kernel) {
+        Host leader = world.leaderOf(kernel).host();
+        return world.network()
+                .block(
+                        List.of(leader),
+                        world.hosts().stream()
+                                .filter(host -> !host.region().equals(leader.region()))
+                                .toList());
+    }
+
+    private List<SimulatedNode> holdersOf(int kernel) {
+        return world.nodes().stream()
+                .filter(node -> node.replicas().stream().anyMatch(replica -> replica.group() == kernel))
+                .toList();
+    }
+
+    private List<Integer> terms() {
+        return WEST_KERNELS.stream().map(kernel -> reportOf(kernel).term()).toList();
+    }
+
+    private ReplicaReport reportOf(int kernel) {
+        return world.leaderOf(kernel).replicas().stream()
+                .filter(replica -> replica.group() == kernel)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Station create(Client client, int kernel) {
+        return client.await(client.create(
+                "station-" + kernel, Station.class, Blueprint.of(Stop.class).onKernel(kernel)));
+    }
+}

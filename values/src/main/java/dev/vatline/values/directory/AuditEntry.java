@@ -1,0 +1,21 @@
+package dev.vatline.values.directory;
+
+/**
+ * One change that an operator made to a cluster.
+ *
+ * @param who the holder of the token that asked for it
+ * @param action such as {@code upgrade} or {@code token revoke}
+ * @param subject the program, vat, token, node or kernel
+ * @param outcome {@link #DONE}, {@link #STARTED} until its end is known, or {@code failed: } and the reason
+ */
+public record AuditEntry(long timeMillis, String who, String action, String subject, String detail, String outcome) {
+    public static final String STARTED = "started";
+    public static final String DONE = "done";
+
+    /** The table in which each host keeps its entries. A key starts with the time. */
+    public static final String TABLE = "auditLog";
+
+    public AuditEntry ending(String how) {
+        return new AuditEntry(timeMillis, who, action, subject, detail, how);
+    }
+}
