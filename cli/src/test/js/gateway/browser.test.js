@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
-import { connect as connectTo, createServer as createRelay } from "node:net";
+import { request as ask } from "node:https";
+import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { startBrowser } from "../browser.js";
 import { session, token, webs } from "./cluster.js";
@@ -70,33 +71,35 @@ test("a page from another origin calls vats, and is called", async (t) => {
 });
 
 /**
- * A TCP relay to the nodes, each connection to the next node. While `drops()` says so, it closes a connection in place of
- * passing an answer on.
+ * An HTTP relay to the nodes, each request to the next node. Once for each item that starts with "dropped", it closes the
+ * browser's connection in place of passing on the answer to a POST that a node has taken.
  * @param {import("node:test").TestContext} t
- * @param {() => Promise<boolean>} drops
  */
-async function relay(t, drops) {
-  let connections = 0;
-  const server = createRelay((browser) => {
-    const { hostname, port } = new URL(webs[connections++ % webs.length]);
-    const node = connectTo(Number(port), hostname);
-    for (const socket of [browser, node]) {
-      socket.on("error", () => {}).on("close", () => [browser, node].map((each) => each.destroy()));
-    }
-    browser.pipe(node);
-    node.on("data", async (answer) => {
-      node.pause();
-      if (await drops()) {
-        browser.destroy();
-      } else {
-        browser.write(answer);
-        node.resume();
+async function relay(t) {
+  /** @type {{item: string, url: string, node: string}[]} */
+  const taken = [];
+  let requests = 0;
+  const server = createServer(async (request, response) => {
+    const body = await buffer(request);
+    const node = webs[requests++ % webs.length];
+    const { method, headers, url = "" } = request;
+    const [answer] = await once(ask(node + url, { method, headers, agent: false }).end(body), "response");
+    const content = await buffer(answer);
+    const item = /dropped [^"]*/.exec(String(body))?.[0];
+    if (item && answer.statusCode !== 307) {
+      taken.push({ item, url, node });
+      if (taken.filter((each) => each.item === item).length === 1) {
+        request.socket.destroy();
+        return;
       }
-    });
+    }
+    response.writeHead(answer.statusCode, answer.headers).end(content);
   }).listen(0, "127.0.0.1");
-  t.after(() => server.close());
+  // A browser sends a request again only on a connection that it has kept.
+  server.keepAliveTimeout = 0;
+  t.after(() => server.close().closeAllConnections());
   await once(server, "listening");
-  return `https://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
+  return { web: `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`, taken };
 }
 
 /**
@@ -125,19 +128,14 @@ test("a POST that the browser sends again by itself does not run twice, on any n
   const play = session(t).lookup("play-2");
   const times = async (/** @type {string} */ item) =>
     (await play.items()).filter((/** @type {unknown} */ each) => each === item).length;
-  /** @type {string | null} */
-  let unanswered = null;
-  const web = await relay(t, async () => {
-    const hasRun = unanswered !== null && (await times(unanswered)) > 0;
-    unanswered = hasRun ? null : unanswered;
-    return hasRun;
-  });
+  const { web, taken } = await relay(t);
   for (const path of ["/rpc", "/call"]) {
     const add = (/** @type {string} */ item) =>
       page.evaluate(addOnce, { web, secret: token, library: "/capnweb.js", path, item });
     assert.deepEqual([await add(`meant ${path}`), await add(`meant ${path}`)], ["ran", "ran"]);
-    unanswered = `dropped ${path}`;
-    const outcome = await add(unanswered);
+    const outcome = await add(`dropped ${path}`);
     assert.deepEqual([await times(`meant ${path}`), await times(`dropped ${path}`), outcome], [2, 1, "Resent UNKNOWN"]);
+    const [first, copy, ...more] = taken.splice(0);
+    assert.deepEqual([copy.url, copy.node === first.node, more], [first.url, false, []]);
   }
 });
