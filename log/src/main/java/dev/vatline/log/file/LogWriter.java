@@ -301,7 +301,7 @@ public final class LogWriter implements Persistence {
     /** The segment for the next write. A new one is made as part of the blocking work. */
     private Supplier<Segment> nextTarget() {
         Segment last = segments.getLast();
-        if (last.bytes() < tuning.segmentBytes()) {
+        if (last.bytes() < tuning.segmentBytes() && !last.isOldFormat()) {
             return () -> last;
         }
         Segment.Header header =

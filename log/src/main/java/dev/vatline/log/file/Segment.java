@@ -22,8 +22,8 @@ final class Segment implements LogEntry.Home, AutoCloseable {
 
     private static final String MAGIC = "vatline log";
 
-    /** Format 1 has no patches in its batches. */
-    private static final int VERSION = 2;
+    /** Format 1 has no patches in its batches. Format 3 is laid out as 2, and may have rows that a reader of 2 would misread. */
+    private static final int VERSION = 3;
 
     /** What a file is called while it has neither its old header nor its new one. Recovery deletes drafts. */
     private static final String REUSED = "reused.draft";
@@ -61,6 +61,7 @@ final class Segment implements LogEntry.Home, AutoCloseable {
     private volatile long end;
     private long lastFrameOffset;
     private long filledBytes;
+    private boolean isOldFormat;
 
     private Segment(Name name, Disk.File file, Header header) {
         this.name = name;
@@ -104,7 +105,14 @@ final class Segment implements LogEntry.Home, AutoCloseable {
             throw unusable(name + " is not a log of group " + group + " in a format up to " + VERSION);
         }
         Header header = new Header(group, in.number(), in.number(), in.number(), Pledge.decode(in));
-        return new Segment(name, folder.open(name.toString()), header);
+        Segment segment = new Segment(name, folder.open(name.toString()), header);
+        segment.isOldFormat = version < VERSION;
+        return segment;
+    }
+
+    /** If so it must be given no entries, since the release that wrote it would go on reading them. */
+    boolean isOldFormat() {
+        return isOldFormat;
     }
 
     Name name() {

@@ -16,12 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param position the last entry whose writes it holds
  * @param spaces those in which it may have rows that are not resident
  * @param pages how many pages of resident rows it has
+ * @param runs the bounds of format 2's {@link Runs}, until they have been converted, and otherwise empty
  */
-public record Mark(LogPosition position, Members members, BitSet spaces, int pages) {
+public record Mark(LogPosition position, Members members, BitSet spaces, int pages, List<Long> runs) {
     static final byte[] KEY = {};
 
-    /** Format 1 has no resident rows. */
-    private static final int VERSION = 2;
+    /** Format 1 has no resident rows, and format 2 has them in runs. */
+    private static final int VERSION = 3;
+
+    public Mark(LogPosition position, Members members, BitSet spaces, int pages) {
+        this(position, members, spaces, pages, List.of());
+    }
 
     /** For a checkpoint with no resident rows. */
     public Mark(LogPosition position, Members members, BitSet spaces) {
@@ -47,11 +52,16 @@ public record Mark(LogPosition position, Members members, BitSet spaces, int pag
             throw new UncheckedIOException(message, new IOException(message));
         }
         return new Mark(
-                LogPosition.decode(in), Members.decode(in), BitSet.valueOf(in.bytes()), version == 1 ? 0 : in.count());
+                LogPosition.decode(in),
+                Members.decode(in),
+                BitSet.valueOf(in.bytes()),
+                version < 3 ? 0 : in.count(),
+                version < 2 ? List.of() : in.list(Decoder::amount));
     }
 
     public Cell toCell() {
         Encoder out = members.encode(position.encode(new Encoder().number(VERSION)));
-        return new Cell(KEY, out.bytes(spaces.toByteArray()).number(pages).finish(), false);
+        out.bytes(spaces.toByteArray()).number(pages).list(runs, (bound, list) -> list.number(bound));
+        return new Cell(KEY, out.finish(), false);
     }
 }

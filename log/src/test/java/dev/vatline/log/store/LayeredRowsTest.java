@@ -372,7 +372,7 @@ final class LayeredRowsTest {
         }
     }
 
-    private static final class MapCheckpoint implements Checkpoint {
+    static final class MapCheckpoint implements Checkpoint {
         NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
         int reads;
         int writtenRows;

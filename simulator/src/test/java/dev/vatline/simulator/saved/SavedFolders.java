@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 
 /** The data folders that releases wrote, which are checked in and never changed. */
 final class SavedFolders {
-    private static final Path HOME = Path.of("src/test/data");
+    static final Path HOME = Path.of("src/test/data");
 
     private SavedFolders() {}
 
