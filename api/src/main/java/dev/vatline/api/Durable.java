@@ -132,7 +132,8 @@ public abstract class Durable<S> {
 
     /**
      * A reference to this object or to a new one, whose calls are messages. For a new object with several remote
-     * interfaces, this also chooses the one that can be called.
+     * interfaces, this also chooses the one that can be called. If the object already has an interface with more methods,
+     * the reference can be called, but not passed or saved.
      */
     protected static <T extends Remote> T export(Class<T> type, T object) {
         return CurrentTurn.get().export(type, object);

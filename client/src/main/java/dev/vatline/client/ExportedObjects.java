@@ -34,6 +34,7 @@ final class ExportedObjects {
             byIdentity.put(target.object(), export);
             byName.put(export.name, export);
         }
+        requireNoWider(export, target);
         return export.handleOrNew(holdings);
     }
 
@@ -51,6 +52,7 @@ final class ExportedObjects {
         } else if (byIdentity.get(target.object()) != export) {
             throw new IllegalStateException("this client has already published another object as \"" + label + "\"");
         }
+        requireNoWider(export, target);
         return export;
     }
 
@@ -86,6 +88,14 @@ final class ExportedObjects {
             if (target.object() instanceof Relay.Guest guest) {
                 guest.collected();
             }
+        }
+    }
+
+    private static void requireNoWider(ExportedObject export, ExportedObject.Target asked) {
+        ExportedObject.Target known = export.target;
+        if (known != null && known.type().offersMoreThan(asked.type().type())) {
+            throw new IllegalArgumentException("this object is already exported as "
+                    + known.type().type().getSimpleName() + ": another interface needs another object");
         }
     }
 }

@@ -129,6 +129,15 @@ public final class RemoteType {
         return type;
     }
 
+    /** Whether this has a method that another interface lacks. */
+    public boolean offersMoreThan(Class<?> other) {
+        return other != type
+                && !Arrays.stream(other.getMethods())
+                        .map(Method::getName)
+                        .toList()
+                        .containsAll(byJavaName.keySet());
+    }
+
     /** By the names in messages. */
     public Map<String, RemoteMethod> methods() {
         return new TreeMap<>(bySavedName);

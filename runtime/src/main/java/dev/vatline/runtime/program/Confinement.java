@@ -1,7 +1,9 @@
 package dev.vatline.runtime.program;
 
+import static java.lang.constant.ConstantDescs.CD_Boolean;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.ClassFile;
@@ -108,7 +110,14 @@ final class Confinement {
         }
         List<ClassDesc> types = Precaution.operandTypes(call);
         int[] slots = Operands.store(types, out);
-        guard.operands().forEach(operand -> out.aload(slots[operand]));
+        for (int operand : guard.operands()) {
+            if (types.get(operand).equals(CD_boolean)) {
+                out.iload(slots[operand])
+                        .invokestatic(CD_Boolean, "valueOf", MethodTypeDesc.of(CD_Boolean, CD_boolean));
+            } else {
+                out.aload(slots[operand]);
+            }
+        }
         List<ClassDesc> parameters = Collections.nCopies(guard.operands().size(), CD_Object);
         out.invokestatic(GUARDS, guard.method(), MethodTypeDesc.of(CD_void, parameters));
         Operands.load(types, slots, out).with(call);

@@ -6,6 +6,10 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Member;
 import java.lang.reflect.Modifier;
 import java.net.URL;
+import java.security.cert.Certificate;
+import java.security.interfaces.DSAKey;
+import java.security.interfaces.DSAParams;
+import java.security.interfaces.DSAPublicKey;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +22,13 @@ public final class Guards {
             get getBoolean getByte getChar getDouble getFloat getInt getLong getShort
             set setBoolean setByte setChar setDouble setFloat setInt setLong setShort
             """);
-    private static final Set<String> XML_READERS = AllowList.words("", """
+    private static final Set<String> XML_FACTORIES = AllowList.words("", """
             javax/xml/parsers/DocumentBuilderFactory javax/xml/parsers/SAXParser javax/xml/stream/XMLInputFactory
-            org/xml/sax/XMLReader
+            javax/xml/parsers/SAXParserFactory javax/xml/xpath/XPathFactory org/xml/sax/XMLReader
             """);
+    private static final Set<String> XML_SETTERS = AllowList.words("", "setAttribute setFeature setProperty");
+    private static final Set<String> KEY_USES =
+            AllowList.words("", "Certificate.verify Signature.initSign Signature.initVerify X509Certificate.verify");
 
     /** A method of this class, and which of a call's operands it takes. The receiver is the first. */
     record Guard(String method, List<Integer> operands) {}
@@ -47,8 +54,14 @@ public final class Guards {
             case "java/lang/Class" -> method.equals("newInstance") ? new Guard("construct", List.of(0)) : null;
             case "java/lang/invoke/MethodHandles$Lookup" -> beforeLookup(method);
             case "java/net/URL" -> method.equals("openStream") ? new Guard("open", List.of(0)) : null;
+            case "java/security/Signature", "java/security/cert/Certificate", "java/security/cert/X509Certificate" ->
+                KEY_USES.contains(owner.substring(owner.lastIndexOf('/') + 1) + "." + method)
+                        ? new Guard("useKey", List.of(1))
+                        : null;
+            case "javax/xml/xpath/XPath" ->
+                method.equals("compile") || method.startsWith("evaluate") ? new Guard("evaluate", List.of(1)) : null;
             default ->
-                XML_READERS.contains(owner) && (method.equals("setAttribute") || method.equals("setProperty"))
+                XML_FACTORIES.contains(owner) && XML_SETTERS.contains(method)
                         ? new Guard("configureXml", List.of(1, 2))
                         : null;
         };
@@ -112,10 +125,26 @@ public final class Guards {
         }
     }
 
-    /** A setting whose value is text can name a file or a protocol. */
     public static void configureXml(Object name, @Nullable Object value) {
-        if (value instanceof Object[] || (value instanceof String text && !text.matches("[0-9]*"))) {
+        if (!XmlRules.allowsSetting((String) name, value)) {
             refuse("this value of " + name + " is not allowed: an XML reader in a vat cannot open files or sockets");
+        }
+    }
+
+    public static void evaluate(@Nullable Object path) {
+        if (path instanceof String expression && !XmlRules.allowsPath(expression)) {
+            refuse("XPath's system-property is not allowed: a vat cannot reach the node that runs it");
+        }
+    }
+
+    /** The JDK bounds every kind of key but DSA's, and one product of huge numbers cannot be interrupted. */
+    public static void useKey(@Nullable Object key) {
+        if (key instanceof Certificate certificate) {
+            useKey(certificate.getPublicKey());
+        } else if (key instanceof DSAKey dsa && dsa.getParams() != null) {
+            DSAParams numbers = dsa.getParams();
+            List.of(numbers.getP(), numbers.getQ(), numbers.getG()).forEach(Meter.current()::madeNumber);
+            Meter.current().madeNumber(key instanceof DSAPublicKey known ? known.getY() : null);
         }
     }
 

@@ -56,6 +56,8 @@ final class LibraryRules {
             | .*\\.printStackTrace\\(\\)V
             | java/(io/Print(Stream|Writer)|util/Formatter)\\.<init>\\(Ljava/lang/String;.*
             | java/lang/invoke/MethodHandles\\$Lookup\\.(bind|define).*
+            | java/lang/constant/\\w+\\.resolve(CallSite|Constant)Desc.*
+            | java/time/zone/ZoneRulesProvider\\.(refresh|registerProvider).*
             | java/net/URI\\.toURL.*
             | java/util/concurrent/Complet\\w+\\.(\\w+Async|\\w+Executor|\\w+Timeout)\\(.*
             | java/util/concurrent/ConcurrentHashMap\\.(forEach|reduce|search)\\w*\\(J.*

@@ -1,7 +1,9 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.logging.Loggers;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +15,21 @@ final class SafePlaces {
             java.lang java.lang.runtime java.math java.nio java.nio.charset java.text java.time java.time.chrono
             java.time.format java.time.temporal java.util java.util.concurrent.atomic java.util.function
             java.util.random java.util.regex java.util.stream jdk.internal.icu.impl jdk.internal.icu.text sun.text
-            javax.xml.parsers javax.xml.xpath
+            javax.xml.parsers javax.xml.xpath java.security.spec javax.crypto.spec com.sun.crypto.provider
             """);
 
-    private static final Set<String> PLAIN_CLASSES = AllowList.words("jdk.internal.util.", """
-            ArraysSupport DecimalDigits Preconditions
-            """);
+    private static final Pattern PLAIN_CLASSES = Pattern.compile("""
+              jdk.internal.util.(ArraysSupport|DecimalDigits|Preconditions)
+            | java.io.(BufferedReader|ByteArray\\w+|InputStream|Reader|String(Reader|Writer))
+            | java.security.(MessageDigest|Signature)(Spi)?
+            | javax.crypto.(Cipher|Mac)(Spi)?
+            | sun.security.provider.(ByteArrayAccess|DigestBase|DSA|MD\\d|SHA\\d?)
+            | org.slf4j.helpers.MessageFormatter
+            """, Pattern.COMMENTS);
+
+    /** The JDK keeps its own caches in these, so they are plain only where a program calls them itself. */
+    private static final Pattern CONCURRENT_COLLECTIONS =
+            Pattern.compile("java.util.concurrent.(Concurrent|CopyOnWrite).*");
 
     /** The classes of those packages that keep something for the whole process. */
     private static final Set<String> SHARING_CLASSES = AllowList.words("java.", """
@@ -43,8 +54,10 @@ final class SafePlaces {
         while (depth < stack.length && isPlain(stack[depth].getClassName())) {
             depth++;
         }
+        depth = belowOwnCollection(stack, depth);
         boolean isSafe = depth == stack.length
                 || isProgram(stack[depth])
+                || (depth > 0 && stack[depth].getClassName().startsWith(Loggers.class.getName()))
                 || (depth > 0 && CALLER_PACKAGES.contains(packageOf(stack[depth].getClassName())));
         return isSafe ? List.of(stack).subList(depth, stack.length) : null;
     }
@@ -63,6 +76,21 @@ final class SafePlaces {
         return ProgramLoader.owns(frame) || LibraryLoader.owns(frame) || ClassPathLoader.owns(frame);
     }
 
+    /** Skips a concurrent collection's frames, and the general collection classes that led to them, if a program called them. */
+    private static int belowOwnCollection(StackTraceElement[] stack, int from) {
+        int depth = from;
+        while (depth < stack.length && isCollection(stack[depth].getClassName())) {
+            depth++;
+        }
+        return depth < stack.length && isProgram(stack[depth]) ? depth : from;
+    }
+
+    private static boolean isCollection(String type) {
+        return CONCURRENT_COLLECTIONS.matcher(type).matches()
+                || type.startsWith("java.util.Abstract")
+                || type.startsWith("java.util.Collections");
+    }
+
     /** A class whose initializer fails is broken for good. A program's own are then discarded. */
     private static boolean isInitializing(StackTraceElement[] stack) {
         for (StackTraceElement frame : stack) {
@@ -76,10 +104,12 @@ final class SafePlaces {
     private static boolean isPlain(String type) {
         int nested = type.indexOf('$');
         String outer = nested < 0 ? type : type.substring(0, nested);
-        return PLAIN_CLASSES.contains(outer)
+        return PLAIN_CLASSES.matcher(outer).matches()
                 || outer.startsWith("com.sun.org.apache.")
                 || outer.startsWith("com.sun.xml.internal.stream.")
-                || (PLAIN_PACKAGES.contains(packageOf(type)) && !SHARING_CLASSES.contains(outer));
+                || (PLAIN_PACKAGES.contains(packageOf(type))
+                        && !SHARING_CLASSES.contains(outer)
+                        && !outer.endsWith(".SunJCE"));
     }
 
     private static String packageOf(String type) {

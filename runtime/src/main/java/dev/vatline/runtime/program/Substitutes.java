@@ -103,6 +103,41 @@ public final class Substitutes {
         return PROPERTIES.contains(name) ? System.getProperty(name) : otherwise;
     }
 
+    @InPlaceOf(owner = Boolean.class, methods = "getBoolean")
+    public static boolean flagProperty(String name) {
+        return false;
+    }
+
+    @InPlaceOf(owner = Integer.class, methods = "getInteger")
+    public static @Nullable Integer intProperty(String name) {
+        return null;
+    }
+
+    @InPlaceOf(owner = Integer.class, methods = "getInteger")
+    public static Integer intProperty(String name, int otherwise) {
+        return otherwise;
+    }
+
+    @InPlaceOf(owner = Integer.class, methods = "getInteger")
+    public static @Nullable Integer intProperty(String name, @Nullable Integer otherwise) {
+        return otherwise;
+    }
+
+    @InPlaceOf(owner = Long.class, methods = "getLong")
+    public static @Nullable Long longProperty(String name) {
+        return null;
+    }
+
+    @InPlaceOf(owner = Long.class, methods = "getLong")
+    public static Long longProperty(String name, long otherwise) {
+        return otherwise;
+    }
+
+    @InPlaceOf(owner = Long.class, methods = "getLong")
+    public static @Nullable Long longProperty(String name, @Nullable Long otherwise) {
+        return otherwise;
+    }
+
     @InPlaceOf(owner = Class.class, methods = "getClassLoader")
     public static @Nullable ClassLoader loaderOf(Class<?> type) {
         return type.getClassLoader() == null ? null : STACK.getCallerClass().getClassLoader();

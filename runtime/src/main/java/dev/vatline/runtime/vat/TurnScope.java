@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class TurnScope implements Scope {
     private record Held(long name, TurnScope scope) implements NameHandle {}
 
+    /** An object under an interface that has only some of its methods. Whoever got its name could call them all. */
+    private record Narrowed(long name, TurnScope scope, Class<?> asked, Class<?> whole) implements NameHandle {}
+
     private final Delivery delivery;
     private final List<Act> acts = new ArrayList<>(4);
     private long actBytes;
@@ -91,6 +94,10 @@ public final class TurnScope implements Scope {
     public long mention(NameHandle handle) {
         if (!equals(handle.scope())) {
             throw new IllegalArgumentException("a reference was kept outside saved state, and is from another turn");
+        } else if (handle instanceof Narrowed narrowed) {
+            throw ValueException.unsupported("this " + narrowed.asked.getSimpleName()
+                    + " cannot be passed or saved, since its holder could call all of " + narrowed.whole.getSimpleName()
+                    + ": another interface needs another object");
         }
         return handle.name();
     }
@@ -164,6 +171,13 @@ public final class TurnScope implements Scope {
             return durable;
         }
         throw ValueException.unsupported(object.getClass().getName() + " must extend Durable to live in a vat");
+    }
+
+    NameHandle exportAs(LiveObject object, Class<?> remote) {
+        object.exportAs(remote);
+        return object.exported().offersMoreThan(remote)
+                ? new Narrowed(object.name(), this, remote, object.exported().type())
+                : handle(object.name());
     }
 
     Act.MakePromise makePromise() {

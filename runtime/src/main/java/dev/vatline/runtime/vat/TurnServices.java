@@ -79,9 +79,9 @@ final class TurnServices extends CurrentTurn {
     @Override
     public <T extends Remote> T export(Class<T> type, T object) {
         LiveObject live = scope.live(TurnScope.durable(object));
-        T reference = References.proxy(scope.handle(live.name()), type);
-        live.exportAs(type);
-        return reference;
+        // This refuses a type that is no remote interface, before the object is given it.
+        var _ = References.proxy(scope.handle(live.name()), type);
+        return References.proxy(scope.exportAs(live, type), type);
     }
 
     @Override

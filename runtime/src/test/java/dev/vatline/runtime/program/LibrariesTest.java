@@ -245,6 +245,90 @@ class LibrariesTest {
         assertThat(bench.ask(bench.create("app.App"), "run")).isEqualTo(0L);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DocumentBuilderFactory.newInstance().setFeature(APACHE + "xinclude", true);
+            DocumentBuilderFactory.newInstance().setAttribute(APACHE + "xinclude", true);
+            DocumentBuilderFactory.newInstance().setFeature(APACHE + "continue-after-fatal-error", true);
+            DocumentBuilderFactory.newInstance().setFeature(APACHE + "validation/schema", true);
+            DocumentBuilderFactory.newInstance().setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, null);
+            DocumentBuilderFactory.newInstance().setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, "all");
+            SAXParserFactory.newInstance().setFeature(APACHE + "xinclude", true);
+            SAXParserFactory.newInstance().newSAXParser().getXMLReader().setFeature(APACHE + "xinclude", true);
+            XMLInputFactory.newFactory().setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, null);
+            XPathFactory.newInstance().setFeature("jdk.xml.enableExtensionFunctions", true);
+            XPathFactory.newInstance().newXPath().compile("concat('\\"', system-property ('user.dir'))");
+            XPathFactory.newInstance().newXPath().evaluate("system-property('user.dir')", (Object) null);
+            """)
+    void anXmlSettingThatCouldReachTheNodeIsRefused(String body) {
+        assertThatThrownBy(() -> runXml(body)).hasMessageContainingAll("NotAllowed", "(App.java:4)");
+    }
+
+    @Test
+    void theUsualXmlSettingsAreAllowed() {
+        assertThat(runXml("""
+                var documents = DocumentBuilderFactory.newInstance();
+                documents.setFeature(XMLConstants.FEATURE_SECURE_PROCESSING, true);
+                documents.setFeature(APACHE + "disallow-doctype-decl", true);
+                documents.setFeature(APACHE + "xinclude", false);
+                documents.setFeature("http://xml.org/sax/features/external-general-entities", false);
+                documents.setAttribute(XMLConstants.ACCESS_EXTERNAL_SCHEMA, "");
+                documents.setAttribute("jdk.xml.maxElementDepth", "9");
+                XMLInputFactory.newFactory().setProperty(XMLInputFactory.IS_COALESCING, true);
+                var text = new java.io.StringReader("<system-property>on</system-property>");
+                result = XPathFactory.newInstance().newXPath().evaluate("concat(/system-property, ' system-property(')",
+                    documents.newDocumentBuilder().parse(new org.xml.sax.InputSource(text)));
+                """)).isEqualTo("on system-property(");
+    }
+
+    @Test
+    void aLibraryReadsNoSettingOfTheNodeAndChangesNoZone() {
+        String imports = "org.apache.commons.lang3.* org.apache.commons.lang3.reflect.*";
+        for (String call : List.of(
+                "Integer.class, \"getInteger\", \"sun.arch.data.model\"",
+                "ClassUtils.getClass(\"java.time.zone.ZoneRulesProvider\"), \"refresh\"")) {
+            String body = "MethodUtils.invokeStaticMethod(%s);".formatted(call);
+            assertThatThrownBy(() -> run(LANG, imports, body, "")).hasMessageContaining("is not allowed");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Cipher.getInstance(KIND).init(1, new SecretKeySpec("a".getBytes(), KIND), new PBEParameterSpec(new byte[16], 2_000_000_000));
+            verify(400_000);
+            com.google.common.collect.Sets.newConcurrentHashSet().addAll(IntStream.range(0, 200_000).mapToObj(n -> List.of(n, -31 * n)).toList());
+            """)
+    void oneSlowCallIntoCryptographyOrAConcurrentCollectionIsStopped(String body) {
+        Bench bench =
+                bench(GUAVA, "java.security.* java.security.spec.* javax.crypto.* javax.crypto.spec.*", body, """
+                static final String KIND = "PBEWithHmacSHA256AndAES_256";
+                static void verify(int bytes) throws Exception {
+                  byte[] modulus = new byte[bytes]; Arrays.fill(modulus, (byte) 0x55);
+                  byte[] number = der(2, modulus), base = der(2, Arrays.copyOf(modulus, bytes - 1));
+                  byte[] order = der(2, BigInteger.probablePrime(256, new Random(1)).toByteArray());
+                  byte[] kind = der(0x30, HexFormat.of().parseHex("06072a8648ce380401"), der(0x30, number, order, base));
+                  Signature check = Signature.getInstance("SHA256withDSA");
+                  check.initVerify(KeyFactory.getInstance("DSA").generatePublic(
+                      new X509EncodedKeySpec(der(0x30, kind, der(3, new byte[1], base)))));
+                  check.verify(HexFormat.of().parseHex("3006020105020107")); }
+                static byte[] der(int tag, byte[]... parts) {
+                  int size = Arrays.stream(parts).mapToInt(part -> part.length).sum();
+                  var out = new java.io.ByteArrayOutputStream(); out.write(tag);
+                  out.writeBytes(size < 128 ? new byte[] {(byte) size} : new byte[] {-125, (byte) (size >> 16), (byte) (size >> 8), (byte) size});
+                  for (byte[] part : parts) out.writeBytes(part);
+                  return out.toByteArray(); }
+                """);
+        assertThatThrownBy(() -> bench.ask(bench.create("app.App"), "run")).hasMessageContaining("TurnAborted");
+    }
+
+    private static Object runXml(String body) {
+        return run(
+                List.of(),
+                "javax.xml.* javax.xml.parsers.* javax.xml.stream.* javax.xml.xpath.*",
+                body,
+                "static final String APACHE = \"http://apache.org/xml/features/\";");
+    }
+
     private static Object run(List<Class<?>> libraries, String imports, String body, String members) {
         Bench bench = bench(libraries, imports, body, members);
         return bench.ask(bench.create("app.App"), "run");

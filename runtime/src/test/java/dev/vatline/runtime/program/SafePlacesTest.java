@@ -16,6 +16,10 @@ class SafePlacesTest {
             false | dev.vatline.values.MapShape.read dev.vatline.kernel.Kernel.work
             false | java.util.HashMap.put dev.vatline.kernel.store.Cache.get dev.vatline.runtime.vat.RowTable.get app.App.run
             false | java.util.concurrent.ConcurrentHashMap.putVal java.time.ZoneId.of app.App.run
+            true  | java.util.concurrent.ConcurrentHashMap.putVal java.util.AbstractCollection.addAll app.App.run
+            true  | sun.security.provider.SHA2.implCompress com.sun.crypto.provider.HmacCore.engineDoFinal javax.crypto.Cipher.init app.App.run
+            false | java.util.HashMap.put java.security.Provider.getService javax.crypto.Cipher.getInstance app.App.run
+            true  | java.lang.StringBuilder.append org.slf4j.helpers.MessageFormatter.arrayFormat dev.vatline.runtime.logging.Loggers$Slf4jLogger.lambda app.App.run
             false | java.util.HashMap.put java.lang.ClassLoader.loadClass app.App.run
             false | java.util.HashMap.put java.lang.ThreadLocal$ThreadLocalMap.set app.App.run
             false | java.util.HashMap.put java.util.Formatter.<clinit> app.App.run

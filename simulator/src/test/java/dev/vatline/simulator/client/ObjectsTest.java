@@ -4,6 +4,7 @@ import static dev.vatline.api.Failure.Certainty.NOT_RUN;
 import static dev.vatline.api.Failure.Certainty.THREW;
 import static dev.vatline.api.Failure.Certainty.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Promise;
 import dev.vatline.api.Refusal;
@@ -55,6 +56,20 @@ class ObjectsTest extends ClientTestBase {
 
         assertThat(operator.await(desk.announce(4))).isEqualTo(4);
         assertThat(client.await(clientsDesk.listen(listener))).isTrue();
+    }
+
+    interface Editor extends Desk.Listener {
+        default void erase() {}
+    }
+
+    @Test
+    void anObjectThatIsExportedCannotBeExportedAgainWithFewerMethods() {
+        Editor editor = Promise::of;
+        Editor whole = client.export(Editor.class, editor);
+
+        assertThatThrownBy(() -> client.export(Desk.Listener.class, editor))
+                .hasMessageContaining("already exported as Editor");
+        client.release(whole);
     }
 
     @Test

@@ -1,0 +1,13 @@
+# A reference exported under a narrow interface gave the whole object
+
+**Showed.** An account returned `export(Viewer.class, this)`. Its holder cast that to `Account`, and withdrew.
+
+**Cause.** The interface belongs to the object, and not to the reference. `export` accepted any interface that the object's own extends.
+
+**Fix.** Such a reference can be called in the turn that made it, which is how an object sends itself a message. Passing, returning or saving it fails the turn. A client
+refuses to export or publish an object again with fewer methods. A forwarding object for each export would have refused nothing, but two exports would no longer be equal,
+and their calls would not be in one order.
+
+**Costs.** A program that handed out such a reference must pass `this`, or a new object with only the narrow interface. References that were handed out earlier stay wide.
+
+**Test.** `NarrowExportTest`, `ObjectsTest.anObjectThatIsExportedCannotBeExportedAgainWithFewerMethods`.
