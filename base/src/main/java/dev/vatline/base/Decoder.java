@@ -20,6 +20,7 @@ public final class Decoder {
     private int offset;
     private @Nullable LongFunction<byte[]> keeper;
     private @Nullable Function<Decoder, LargeArray> largeKeeper;
+    private @Nullable LongFunction<LargeArray> laterKeeper;
 
     public Decoder(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -54,6 +55,12 @@ public final class Decoder {
     /** The same for those that were {@linkplain Encoder#settingLargeAside set aside in parts}. */
     public Decoder fetchingLarge(Function<Decoder, LargeArray> keeper) {
         largeKeeper = keeper;
+        return this;
+    }
+
+    /** Lets {@link #large} return an array that was {@linkplain Encoder#settingAside set aside} whole, without reading it. */
+    public Decoder fetchingLater(LongFunction<LargeArray> keeper) {
+        laterKeeper = keeper;
         return this;
     }
 
@@ -130,11 +137,17 @@ public final class Decoder {
         return Arrays.copyOfRange(buffer, offset - length, offset);
     }
 
-    /** The next array, if it was set aside in parts. Otherwise null, and {@link #bytes} reads it. */
+    /** The next array, if it was set aside and need not be read now. Otherwise null, and {@link #bytes} reads it. */
     public @Nullable LargeArray large() {
         int start = offset;
-        if (largeKeeper != null && amount() == Encoder.SET_ASIDE + Encoder.IN_PARTS) {
-            return largeKeeper.apply(this);
+        if (largeKeeper != null) {
+            long announced = amount();
+            if (announced == Encoder.SET_ASIDE + Encoder.IN_PARTS) {
+                return largeKeeper.apply(this);
+            }
+            if (announced > Encoder.SET_ASIDE && laterKeeper != null) {
+                return laterKeeper.apply(announced - Encoder.SET_ASIDE);
+            }
         }
         offset = start;
         return null;

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class Encoder {
     private int leastAsideBytes = Integer.MAX_VALUE;
     private @Nullable ToLongFunction<byte[]> keeper;
     private @Nullable BiConsumer<LargeArray, Encoder> largeKeeper;
+    private Predicate<LargeArray> isSetAside = _ -> false;
 
     public Encoder() {
         this(64);
@@ -49,8 +51,9 @@ public final class Encoder {
         return this;
     }
 
-    /** From now on, {@link #large} leaves the bytes to {@code keeper}, which may write where they are. */
-    public Encoder settingLargeAside(BiConsumer<LargeArray, Encoder> keeper) {
+    /** From now on, {@link #large} leaves some arrays to {@code keeper}, which may write where they are. */
+    public Encoder settingLargeAside(Predicate<LargeArray> which, BiConsumer<LargeArray, Encoder> keeper) {
+        isSetAside = which;
         largeKeeper = keeper;
         return this;
     }
@@ -116,7 +119,7 @@ public final class Encoder {
 
     /** As {@link #bytes}, unless such arrays are {@linkplain #settingLargeAside set aside}. */
     public Encoder large(LargeArray array) {
-        if (largeKeeper == null) {
+        if (largeKeeper == null || !isSetAside.test(array)) {
             return bytes(array.whole());
         }
         largeKeeper.accept(array, number(SET_ASIDE + IN_PARTS));

@@ -16,6 +16,11 @@ public interface LargeArray {
         return Math.ceilDiv(sizeBytes(), partBytes());
     }
 
+    /** Whether it goes ahead of a frame that mentions it, and not inside. */
+    default boolean travelsApart() {
+        return parts() > 1;
+    }
+
     /** This may read every part, each time that it is called. */
     default byte[] whole() {
         ByteBuffer whole = ByteBuffer.allocate(sizeBytes());

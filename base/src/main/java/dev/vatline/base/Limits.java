@@ -17,6 +17,9 @@ public final class Limits {
     /** A larger value is stored and sent in parts of this size. */
     public static final int PART_BYTES = 128 << 10;
 
+    /** Many messages can mention a settled promise's value without a copy each, so it counts as at most this much in a turn. */
+    public static final int SHARED_BYTES = 512;
+
     /** The acts of one turn or one client request. */
     public static final int TURN_ACTS = 100_000;
 

@@ -16,6 +16,7 @@ import dev.vatline.wire.Outcome;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.FromClient;
 import dev.vatline.wire.session.ToClient;
+import dev.vatline.wire.session.ToClientReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,9 @@ import org.junit.jupiter.api.Test;
 class ConnectionsTest {
     private final MemoryRows rows = new MemoryRows();
     private final Map<Long, List<ToClient>> heard = new HashMap<>();
+    private final Map<Long, ToClientReader> readers = new HashMap<>();
     private Kernel kernel;
+    private long nowMillis;
     private long requests;
     private long serial;
     private int largestPacketBytes;
@@ -119,7 +122,7 @@ class ConnectionsTest {
     private void open() {
         kernel =
                 Kernel.open(0, rows, _ -> new Turn(List.of(), new Outcome.Data(padded("", 600_000))), Settings.DEFAULT);
-        kernel.setTime(0, 0);
+        setTime(0);
     }
 
     private long fresh(Names.Kind kind) {
@@ -144,14 +147,29 @@ class ConnectionsTest {
         finish();
     }
 
+    /** The parts of large events are spread over seals, a few milliseconds apart. */
+    private boolean awaitParts() {
+        long waitMillis = kernel.millisUntilDue();
+        if (waitMillis <= 2) {
+            setTime(nowMillis + waitMillis);
+        }
+        return waitMillis <= 2 && kernel.shouldSeal();
+    }
+
+    private void setTime(long millis) {
+        nowMillis = millis;
+        kernel.setTime(millis, millis);
+    }
+
     private void finish() {
-        for (boolean more = true; more; more |= kernel.shouldSeal()) {
+        for (boolean more = true; more; more |= kernel.shouldSeal() || awaitParts()) {
             more = kernel.work(1000);
             for (Output output : kernel.seal()) {
                 Output.ForClient packet = (Output.ForClient) output;
                 largestPacketBytes = Math.max(largestPacketBytes, packet.packet().length);
                 heard.computeIfAbsent(packet.connection(), _ -> new ArrayList<>())
-                        .addAll(ToClient.decode(packet.packet()));
+                        .addAll(readers.computeIfAbsent(packet.connection(), _ -> new ToClientReader())
+                                .read(packet.packet()));
             }
         }
     }

@@ -47,6 +47,11 @@ public final class Value {
         return isInMemory() ? this : new Value(bytes(), references);
     }
 
+    /** Its bytes, without reading them. {@code partBytes} is for those that are in memory. */
+    public LargeArray array(int partBytes) {
+        return content instanceof byte[] bytes ? LargeArray.of(bytes, partBytes) : (LargeArray) content;
+    }
+
     /** The same bytes, with other names for what they mention. */
     public Value withReferences(long[] names) {
         return new Value(content, names);
@@ -88,7 +93,7 @@ public final class Value {
                 + Arrays.stream(references).mapToObj(Names::show).toList();
     }
 
-    private int contentBytes() {
+    public int contentBytes() {
         return content instanceof byte[] bytes ? bytes.length : ((LargeArray) content).sizeBytes();
     }
 }

@@ -136,6 +136,17 @@ public final class VatRows {
         return keys;
     }
 
+    /** The size of the stored values that would go with a vat's changed rows, though only their counts may have changed. */
+    long changedValueBytes(long vat) {
+        long bytes = 0;
+        for (Space space : List.of(Space.ENTRIES, Space.CONTINUATIONS)) {
+            for (Key key : store.tableOf(space).changedKeys()) {
+                bytes += key.major() == vat ? store.tableOf(space).unreadBytes(key) : 0;
+            }
+        }
+        return bytes;
+    }
+
     /** Whether a key is that of a stalled call whose first references the vat has adopted. */
     boolean isTriedCall(long vat, byte[] key) {
         if (Space.of(key) != Space.STALLED_CALLS) {

@@ -52,6 +52,12 @@ public final class CLists {
         return entries.peek(holder, name);
     }
 
+    /** A promise's outcome, if the holder has it and has been told. */
+    public @Nullable Outcome outcome(long holder, long promise) {
+        Entry entry = entries.peek(holder, promise);
+        return entry == null ? null : entry.outcome;
+    }
+
     public @Nullable Entry cached(long holder, long name) {
         return entries.cached(holder, name);
     }

@@ -100,7 +100,9 @@ public final class Forwarding {
         // A place whose value leads back to it watches itself. Until that watch is answered, each answer starts another
         // watch, so new watches must not be served ahead of it.
         boolean isDrained = place.held.isEmpty() && place.watchers.isEmpty();
-        if (place.isResolved() && (isDrained || watch.watcher().isProbe())) {
+        // Each answer is a copy of the value, and one packet can bring thousands of watches.
+        boolean mayAnswerNow = isDrained && (place.value == null || isSmall(place.value) || !store.isBatchFull());
+        if (place.isResolved() && (mayAnswerNow || watch.watcher().isProbe())) {
             forward(watch.target(), place, watch.watcher());
         } else if (!watch.watcher().isProbe()) {
             places.watchers.add(place.watchers, watch.watcher());
@@ -128,6 +130,10 @@ public final class Forwarding {
         if (!places.holdsUnseen(frame.target(), place)) {
             enqueue(frame.target(), place, frame);
         }
+    }
+
+    private static boolean isSmall(Outcome value) {
+        return value.references().length == 0 && value.sizeBytes() < Limits.SHARED_BYTES;
     }
 
     /** While a resolved place is draining, each arrival pushes one frame out, so that a stream cannot outrun it. */

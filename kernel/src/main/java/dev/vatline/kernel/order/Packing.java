@@ -47,7 +47,7 @@ public final class Packing {
         if (cut != null) {
             return new Known(cut.asRan(), Via.NONE);
         }
-        return entry.outcome == null ? new Known(outcome, Via.NONE) : new Known(entry.outcome, entry.via);
+        return entry.outcome == null ? new Known(outcome, Via.NONE) : new Known(share(entry.outcome), entry.via);
     }
 
     Parcel parcel(long holder, Value value, Carrier carrier) {
@@ -96,6 +96,10 @@ public final class Packing {
     void strand(Entry entry) {
         handles.renew(entry.handle);
         entry.breakWith(Errors.stranded());
+    }
+
+    private Outcome share(Outcome outcome) {
+        return outcome instanceof Outcome.Data(Value value) ? new Outcome.Data(store.share(value)) : outcome;
     }
 
     /** The copies for one value. */
@@ -156,7 +160,7 @@ public final class Packing {
 
         private Copy copy(Entry entry) {
             if (entry.outcome != null) {
-                return new Copy.Settled(entry.handle.name, entry.via, add(entry.outcome));
+                return new Copy.Settled(entry.handle.name, entry.via, add(share(entry.outcome)));
             }
             if (!entry.isUnresolved()) {
                 return handles.split(entry.handle);

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Charge;
@@ -216,8 +217,12 @@ public final class Sending {
     private Context context(Actor actor, Handle through, List<Value> messages) {
         long sizeBytes = 0;
         for (Value message : messages) {
-            sizeBytes += message.sizeBytes();
+            sizeBytes += message.sizeBytes()
+                    + SettledValues.sizeBytes(
+                            message.references(), name -> clists.outcome(actor.vat(), name), Integer.MAX_VALUE);
         }
+        // A larger call is refused as it is packed, and must not cut the connection for the next one.
+        sizeBytes = sizeBytes > Limits.FRAME_BYTES ? 0 : sizeBytes;
         Charge charge =
                 Names.isHost(actor.object()) ? actor.takeCharge() : connections.charge(actor, through.home, sizeBytes);
         return new Context(actor.trace(), Names.isHost(through.name) ? actor.grant() : null, charge);

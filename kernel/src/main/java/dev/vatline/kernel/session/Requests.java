@@ -218,6 +218,11 @@ public final class Requests {
         }
 
         @Override
+        public @Nullable Outcome settled(long promise) {
+            return protocol.clists.outcome(session.id, promise);
+        }
+
+        @Override
         public @Nullable String objection(Act.OfClient act) {
             return switch (act) {
                 case Act.Answer answer

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The parts that have come ahead of one message, from a kernel or a client. Each is written where it will stay. */
 public final class ArrivedParts {
     private final Store store;
+    private final int leastBytes;
     private final int mostBytes;
     private final List<BlobDraft> drafts = new ArrayList<>(0);
     private int count;
@@ -20,6 +21,12 @@ public final class ArrivedParts {
 
     /** @param mostBytes the limit on a message's arrays together */
     public ArrivedParts(Store store, int mostBytes) {
+        this(store, store.partBytes(), mostBytes);
+    }
+
+    /** @param leastBytes the size of the smallest array that may come apart from its message */
+    public ArrivedParts(Store store, int leastBytes, int mostBytes) {
+        this.leastBytes = leastBytes;
         this.mostBytes = mostBytes;
         this.store = store;
     }
@@ -37,7 +44,7 @@ public final class ArrivedParts {
                         || length != Math.min(open.missingBytes(), open.array().partBytes()))) {
             throw new MalformedException("a part does not fit those before it");
         }
-        if (open == null && length < store.partBytes()) {
+        if (open == null && length < Math.clamp(part.wholeBytes(), leastBytes, store.partBytes())) {
             throw new MalformedException("an array's first part has fewer than " + store.partBytes() + " bytes");
         }
         if (open == null && announcedBytes + part.wholeBytes() > mostBytes) {

@@ -32,7 +32,7 @@ public final class BlobDraft {
         List<Long> vats = new ArrayList<>();
         Space.BLOB_DRAFTS.forEach(store.rows(), (Key _, Decoder in) -> {
             vats.add(in.name());
-            close(store, PartedBlob.read(store.rows(), in));
+            close(store, PartedBlob.of(store.rows(), UnreadBlob.read(in)));
         });
         return vats;
     }

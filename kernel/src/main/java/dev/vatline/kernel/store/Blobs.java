@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Hashes;
 import dev.vatline.base.LargeArray;
+import dev.vatline.base.Limits;
 import dev.vatline.base.Rows;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +24,12 @@ import org.jspecify.annotations.Nullable;
  * answer is not written again when it moves from an inbox to a c-list and an event, or when a count beside it changes.
  *
  * <p>Arrays are told apart by identity and never compared. An equal array that came another way is another blob. One that is
- * larger than a part is a {@link PartedBlob}, and stays out of memory.
+ * larger than a part is a {@link PartedBlob}. A value's blob is never read with its row, since one step can touch any number of
+ * rows only to change their counts.
  */
 final class Blobs {
     /** One that rows in memory mention. */
-    sealed interface Blob permits WholeBlob, PartedBlob {
+    sealed interface Blob permits WholeBlob, SingleBlob, PartedBlob {
         long number();
 
         int sizeBytes();
@@ -35,7 +38,7 @@ final class Blobs {
         int storedApartBytes();
     }
 
-    /** One with a single row, which is read with any row that mentions it. */
+    /** One with a single row, whose bytes are in memory. */
     private static final class WholeBlob implements Blob {
         private static final int HASHED_BYTES = 256;
 
@@ -74,10 +77,26 @@ final class Blobs {
         }
     }
 
+    /** How many rows mention a blob. The size is absent from the rows of format 2 and before. */
+    private record Count(long mentions, int sizeBytes) {
+        static final int UNKNOWN = -1;
+
+        byte[] encode() {
+            return new Encoder(16).number(mentions).number(sizeBytes).finish();
+        }
+
+        static Count read(Decoder in) {
+            return new Count(in.number(), in.remaining() > 0 ? in.count() : UNKNOWN);
+        }
+    }
+
     private final Rows rows;
+    private final int partBytes;
     private final Encoder encoder;
+    private final ToLongFunction<byte[]> keeper = this::mention;
+    private final LongFunction<LargeArray> laterFetcher = this::loadLater;
     private final LongFunction<byte[]> fetcher = this::load;
-    private final Function<Decoder, LargeArray> largeFetcher = this::loadParted;
+    private final Function<Decoder, LargeArray> largeFetcher = this::loadLarge;
     private final Map<WholeBlob, WholeBlob> cached = new HashMap<>();
     private final List<Blob> mentioned = new ArrayList<>();
 
@@ -85,12 +104,16 @@ final class Blobs {
     private final List<Blob> unmentioned = new ArrayList<>();
     private final List<WholeBlob> uncached = new ArrayList<>();
 
+    /** The blob that was read last, until the flush. A large one is asked for a part at a time. */
+    private @Nullable WholeBlob lastRead;
+
     /** The latest number. None is used twice. */
     long last;
 
-    Blobs(Rows rows, int leastBytes) {
+    Blobs(Rows rows, int partBytes) {
         this.rows = rows;
-        encoder = new Encoder(1024).settingAside(leastBytes, this::mention).settingLargeAside(this::mentionParted);
+        this.partBytes = partBytes;
+        encoder = new Encoder(1024).settingLargeAside(_ -> true, this::mentionLarge);
     }
 
     /** Reads a stored row, and the blobs that it mentions, without a table. */
@@ -102,27 +125,42 @@ final class Blobs {
                     return bytes;
                 })
                 .fetchingLarge(in -> {
-                    PartedBlob blob = PartedBlob.read(rows, in);
+                    UnreadBlob blob = UnreadBlob.read(in);
                     blobSizes.accept(blob.sizeBytes());
-                    return LargeArray.of(blob.whole(), blob.partBytes());
+                    return blob.partBytes() == SingleBlob.NO_PARTS
+                            ? LargeArray.of(fetch(rows, blob.number()), Limits.PART_BYTES)
+                            : LargeArray.of(PartedBlob.of(rows, blob).whole(), blob.partBytes());
                 });
     }
 
     /** Numbers a blob whose parts have yet to be written. It counts as mentioned once, until {@link #unmention}. */
     PartedBlob start(int sizeBytes, int partBytes) {
-        rows.insert(countKey(++last), encoded(1));
+        rows.insert(countKey(++last), new Count(1, sizeBytes).encode());
         return new PartedBlob(rows, last, sizeBytes, partBytes);
     }
 
-    /** Encodes a row that is about to be stored. {@link #takeMentions} must follow. */
-    <V> Encoder encode(V value, BiConsumer<V, Encoder> writer) {
-        writer.accept(value, encoder);
+    /** Encodes a row that is about to be stored, with blobs from {@code leastBytes} up. {@link #takeMentions} must follow. */
+    <V> Encoder encode(V value, BiConsumer<V, Encoder> writer, int leastBytes) {
+        writer.accept(value, encoder.settingAside(leastBytes, keeper));
         return encoder;
     }
 
     /** Decodes a stored row. {@link #takeMentions} must follow. */
     <V> V decode(byte[] row, Function<Decoder, V> reader) {
-        return new Decoder(row).fetching(fetcher).fetchingLarge(largeFetcher).whole(reader);
+        return new Decoder(row)
+                .fetching(fetcher)
+                .fetchingLarge(largeFetcher)
+                .fetchingLater(laterFetcher)
+                .whole(reader);
+    }
+
+    /** The bytes of a blob that has a single row. */
+    byte[] read(long number) {
+        if (lastRead == null || lastRead.number != number) {
+            lastRead = new WholeBlob(fetch(rows, number));
+            lastRead.number = number;
+        }
+        return lastRead.bytes;
     }
 
     /** Those of the row that has just been encoded or decoded. */
@@ -158,16 +196,17 @@ final class Blobs {
             }
         }
         uncached.clear();
+        lastRead = null;
     }
 
     private long mention(byte[] bytes) {
         WholeBlob blob = note(bytes);
         if (blob.cachedMentions > 1) {
-            rows.put(countKey(blob.number), encoded(count(blob.number) + 1));
+            addMention(blob);
         } else {
             blob.number = ++last;
             rows.insert(Key.toBytes(Space.BLOBS, last, 0), bytes);
-            rows.insert(countKey(last), encoded(1));
+            rows.insert(countKey(last), new Count(1, bytes.length).encode());
         }
         return blob.number;
     }
@@ -181,15 +220,39 @@ final class Blobs {
         return own;
     }
 
-    private void mentionParted(LargeArray array, Encoder out) {
-        PartedBlob blob = (PartedBlob) array;
-        rows.put(countKey(blob.number()), encoded(count(blob.number()) + 1));
-        mentioned.add(blob);
-        blob.write(out);
+    private void mentionLarge(LargeArray array, Encoder out) {
+        switch (array) {
+            case SharedArray shared -> mentionLarge(shared.array(), out);
+            case PartedBlob blob -> {
+                addMention(noted(blob));
+                blob.write(out);
+            }
+            case SingleBlob blob -> {
+                addMention(noted(blob));
+                SingleBlob.write(blob.number(), blob.sizeBytes(), out);
+            }
+            default -> SingleBlob.write(mention(array.whole()), array.sizeBytes(), out);
+        }
     }
 
-    private LargeArray loadParted(Decoder in) {
-        PartedBlob blob = PartedBlob.read(rows, in);
+    private void addMention(Blob blob) {
+        rows.put(countKey(blob.number()), new Count(count(blob.number()).mentions + 1, blob.sizeBytes()).encode());
+    }
+
+    private LargeArray loadLarge(Decoder in) {
+        UnreadBlob blob = UnreadBlob.read(in);
+        return blob.partBytes() == SingleBlob.NO_PARTS
+                ? noted(new SingleBlob(this, blob.number(), blob.sizeBytes(), partBytes))
+                : noted(PartedBlob.of(rows, blob));
+    }
+
+    private LargeArray loadLater(long number) {
+        int sizeBytes = count(number).sizeBytes;
+        return noted(
+                new SingleBlob(this, number, sizeBytes == Count.UNKNOWN ? read(number).length : sizeBytes, partBytes));
+    }
+
+    private <B extends Blob> B noted(B blob) {
         mentioned.add(blob);
         return blob;
     }
@@ -202,9 +265,9 @@ final class Blobs {
     }
 
     private void release(Blob blob) {
-        long count = count(blob.number());
-        if (count > 1) {
-            rows.put(countKey(blob.number()), encoded(count - 1));
+        long mentions = count(blob.number()).mentions;
+        if (mentions > 1) {
+            rows.put(countKey(blob.number()), new Count(mentions - 1, blob.sizeBytes()).encode());
             return;
         }
         rows.delete(countKey(blob.number()));
@@ -219,15 +282,11 @@ final class Blobs {
         return Objects.requireNonNull(rows.get(Key.toBytes(Space.BLOBS, number, 0)));
     }
 
-    private long count(long number) {
-        return Decoder.whole(Objects.requireNonNull(rows.get(countKey(number))), Decoder::number);
+    private Count count(long number) {
+        return Decoder.whole(Objects.requireNonNull(rows.get(countKey(number))), Count::read);
     }
 
     private static byte[] countKey(long number) {
         return Key.toBytes(Space.BLOB_COUNTS, number, 0);
-    }
-
-    private static byte[] encoded(long count) {
-        return new Encoder(10).number(count).finish();
     }
 }

@@ -1,6 +1,5 @@
 package dev.vatline.kernel.store;
 
-import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
 import dev.vatline.base.Rows;
@@ -31,8 +30,7 @@ record PartedBlob(Rows rows, long number, int sizeBytes, int partBytes) implemen
         out.number(number).number(sizeBytes).number(partBytes);
     }
 
-    static PartedBlob read(Rows rows, Decoder in) {
-        UnreadBlob blob = UnreadBlob.read(in);
+    static PartedBlob of(Rows rows, UnreadBlob blob) {
         return new PartedBlob(rows, blob.number(), blob.sizeBytes(), blob.partBytes());
     }
 }

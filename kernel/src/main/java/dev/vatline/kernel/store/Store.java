@@ -3,11 +3,15 @@ package dev.vatline.kernel.store;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.LargeArray;
+import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.base.Rows;
+import dev.vatline.wire.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -21,6 +25,13 @@ public final class Store {
     private static final int FULL_BATCH_CHANGES = 5_000;
     private static final int FULL_BATCH_BYTES = 4 << 20;
 
+    /** One step can touch any number of these spaces' rows, so each must be small. */
+    private static final Set<Space> TOUCHED_IN_BULK =
+            EnumSet.of(Space.ENTRIES, Space.TICKETS, Space.PLACES, Space.CONTINUATIONS);
+
+    /** A batch copies this many times the least blob's size of values that it could share, which by default fills it. */
+    private static final int COPIED_BLOBS = 256;
+
     public final SavedSizes savedSizes;
 
     final Blobs blobs;
@@ -28,6 +39,7 @@ public final class Store {
     private final int kernel;
     private final Rows rows;
     private final int cachedRows;
+    private final int blobBytes;
     private final int partBytes;
     private final List<Table<?>> tables = new ArrayList<>();
     private final long[] sizes = new long[Space.CODES];
@@ -38,11 +50,13 @@ public final class Store {
     private long changes;
     private long handledBytes;
     private long loadedBytes;
+    private long copiedBytes;
 
     /** @param blobBytes an array of this size in a table's row is stored apart from the row */
     public Store(int kernel, Rows rows, int cachedRows, int blobBytes, int partBytes) {
         this.partBytes = partBytes;
-        this.blobs = new Blobs(rows, blobBytes);
+        this.blobBytes = blobBytes;
+        this.blobs = new Blobs(rows, partBytes);
         this.kernel = kernel;
         this.rows = rows;
         this.cachedRows = cachedRows;
@@ -105,6 +119,26 @@ public final class Store {
         return blob;
     }
 
+    /**
+     * Prepares a saved value for one more message. Copying it costs least, until a batch has copied much. From then on the
+     * frames and rows only mention it, so that a turn can pass one value to any number of vats.
+     */
+    public Value share(Value value) {
+        if (value.contentBytes() < Math.min(blobBytes, Limits.SHARED_BYTES)) {
+            return value;
+        }
+        copiedBytes += value.contentBytes();
+        LargeArray array = value.array(partBytes);
+        return copiedBytes <= (long) COPIED_BLOBS * blobBytes || array instanceof SharedArray
+                ? value
+                : new Value(new SharedArray(array), value.references());
+    }
+
+    /** The size from which an array in one of a space's rows is stored apart. */
+    int blobBytes(Space space) {
+        return TOUCHED_IN_BULK.contains(space) ? Math.min(blobBytes, Limits.SHARED_BYTES) : blobBytes;
+    }
+
     public long fresh(Names.Kind kind) {
         return Names.of(kernel, takeSerials(1), kind);
     }
@@ -165,7 +199,7 @@ public final class Store {
     }
 
     /** Notes a row that was fetched. That fills the batch, but it is no effort: what is cached must not decide what runs next. */
-    void noteLoaded(long bytes) {
+    public void noteLoaded(long bytes) {
         loadedBytes += bytes;
     }
 
@@ -199,6 +233,7 @@ public final class Store {
         changes = 0;
         handledBytes = 0;
         loadedBytes = 0;
+        copiedBytes = 0;
     }
 
     /** Notes a change that will reach a table before the next flush. */

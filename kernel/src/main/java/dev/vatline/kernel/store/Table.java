@@ -24,6 +24,7 @@ public final class Table<V> {
     private final Space space;
     private final byte[] lentKey;
     private final boolean isCounted;
+    private final int blobBytes;
     private final BiConsumer<V, Encoder> writer;
     private final Function<Decoder, V> reader;
     private final Slots<V> cache = new Slots<>();
@@ -46,6 +47,7 @@ public final class Table<V> {
         this.space = space;
         lentKey = Key.toBytes(space, 0, 0);
         isCounted = SavedSizes.SPACES.contains(space);
+        blobBytes = store.blobBytes(space);
         this.size = size;
         this.writer = writer;
         this.reader = reader;
@@ -237,6 +239,17 @@ public final class Table<V> {
         return value == null ? null : store.encode(value, writer);
     }
 
+    /** How much {@link #encoded} would have to read for a row, beside what is in memory. */
+    public long unreadBytes(Key key) {
+        V value = peek(key.major(), key.minor());
+        long[] bytes = {0};
+        if (value != null) {
+            writer.accept(
+                    value, new Encoder().settingLargeAside(_ -> true, (array, _) -> bytes[0] += array.sizeBytes()));
+        }
+        return bytes[0];
+    }
+
     /** Adds or replaces a row, or removes it if {@code row} is null. */
     public void putEncoded(Key key, byte @Nullable [] row) {
         if (row == null) {
@@ -299,7 +312,7 @@ public final class Table<V> {
         V value = slot.value;
         int bytesBefore = slot.sizeBytes;
         if (value != null) {
-            Encoder row = store.blobs.encode(value, writer);
+            Encoder row = store.blobs.encode(value, writer, blobBytes);
             int rowBytes = row.size();
             store.rows().writeLent(Key.fill(lentKey, slot.major, slot.minor), row, !slot.isStored);
             noteStored(slot, rowBytes, store.blobs.takeMentions());

@@ -69,6 +69,6 @@ final class ArrivedChunks {
 
     private ArrivedParts partsOf(int peer, Chunk chunk) {
         ArrivedParts parts = bundles.get(Position.of(peer, chunk.firstSequence()));
-        return parts == null ? new ArrivedParts(store, Limits.PACKET_BYTES) : parts;
+        return parts == null ? new ArrivedParts(store, 1, Limits.PACKET_BYTES) : parts;
     }
 }

@@ -93,7 +93,7 @@ final class Outbox {
         int frames = 0;
         long queue = SendQueue.SHARED;
         List<LargeArray> arrays = new ArrayList<>(0);
-        out.settingLargeAside((array, _) -> arrays.add(array));
+        out.settingLargeAside(LargeArray::travelsApart, (array, _) -> arrays.add(array));
         for (Envelope envelope : unsealed) {
             long next = unsent.queueOf(envelope.flow(), first + frames);
             if (frames > 0 && (next != queue || out.size() >= store.partBytes() / 2 || !arrays.isEmpty())) {

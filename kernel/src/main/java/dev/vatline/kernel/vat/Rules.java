@@ -4,6 +4,7 @@ import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.order.Actor;
+import dev.vatline.kernel.order.SettledValues;
 import dev.vatline.kernel.turn.Errors;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.NameIndex;
@@ -22,6 +23,10 @@ public final class Rules {
 
         /** Whether a name that was not made just now may be used. */
         boolean holds(long name);
+
+        /** A promise's outcome, if it has settled. Asking does not count as a look. */
+        @Nullable
+        Outcome settled(long promise);
 
         /** Whether an object is in this kernel, and its vat is not leaving. Only a host asks. */
         default boolean isStayingHere(long object) {
@@ -71,6 +76,7 @@ public final class Rules {
                     use(send.target());
                 }
                 check(send.message());
+                carry(send.message().references());
                 if (send.result() != Names.NONE) {
                     make(send.result(), Names.Kind.PROMISE);
                 }
@@ -165,6 +171,14 @@ public final class Rules {
 
     private void check(Outcome outcome) {
         check(outcome.sizeBytes(), outcome.references());
+        carry(outcome.references());
+    }
+
+    /** Counts the settled promises that go with something that is sent. */
+    private void carry(long[] references) {
+        if (breach == null && sizeBytes <= caps.turnBytes()) {
+            sizeBytes += SettledValues.sizeBytes(references, rights::settled, Limits.SHARED_BYTES);
+        }
     }
 
     private void check(Value value) {

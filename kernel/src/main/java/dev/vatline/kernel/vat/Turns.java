@@ -258,7 +258,11 @@ public final class Turns {
         }
 
         private Value load(Value value) {
-            store.noteBytes(value.isInMemory() ? 0 : value.sizeBytes());
+            if (!value.isInMemory() && value.contentBytes() > store.partBytes()) {
+                store.noteBytes(value.sizeBytes());
+            } else if (!value.isInMemory()) {
+                store.noteLoaded(value.sizeBytes());
+            }
             return value.inMemory();
         }
 
@@ -374,6 +378,11 @@ public final class Turns {
         public boolean holds(long name) {
             Entry entry = name == object() ? null : protocol.clists.peek(vat.id, name);
             return name == object() || (entry != null && entry.isUsable()) || listedRoots.contains(name);
+        }
+
+        @Override
+        public @Nullable Outcome settled(long promise) {
+            return protocol.clists.outcome(vat.id, promise);
         }
 
         @Override

@@ -16,13 +16,16 @@ public final class MemoryRows implements Rows {
     private final Deque<Row> undo = new ArrayDeque<>();
     private long writes;
     private long reads;
+    private long readBytes;
     private long inserts;
     private long writtenBytes;
 
     @Override
     public byte[] get(byte[] key) {
         reads++;
-        return rows.get(key);
+        byte[] value = rows.get(key);
+        readBytes += value == null ? 0 : value.length;
+        return value;
     }
 
     @Override
@@ -71,6 +74,11 @@ public final class MemoryRows implements Rows {
     /** How many rows have been asked for or scanned. */
     public long reads() {
         return reads;
+    }
+
+    /** The size of all values that have been asked for by their keys. */
+    public long readBytes() {
+        return readBytes;
     }
 
     /** How many writes there have been, less those that were lost. */

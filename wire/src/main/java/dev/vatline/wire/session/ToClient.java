@@ -65,7 +65,7 @@ public sealed interface ToClient {
     /** Leaves the large arrays out, and adds them to a list. Their parts must go first. */
     static byte[] encode(List<ToClient> messages, List<LargeArray> arrays) {
         return new Encoder()
-                .settingLargeAside((array, _) -> arrays.add(array))
+                .settingLargeAside(array -> array.parts() > 1, (array, _) -> arrays.add(array))
                 .list(messages, ToClient::write)
                 .finish();
     }
