@@ -211,3 +211,11 @@ No seed count or fault rate was lowered, and the saved format-1 data is untouche
 | `LinksTest` holds frames from the second unanswered probe | The product was fixed, after the audit had counted its trips | As strict |
 | The audit's `retire` expects no replica in an emptied region | Its first form demanded a share for nodes whose kernels were all retired | The test was wrong. The checker's own change |
 | The audit's large values wait for `room` before they are passed on | Two together pass its hard cap, and the first one's result can come before its sender has heard of the delivery. Two runs were cut so. That cause was reasoned, not traced | The same. The sizes are unchanged |
+
+## The browser's second copy
+
+Someone who did not write the replacement read both forms and ran the new one. [The bug](bug-unsteady-browser-test.md) has the runs.
+
+| Change | Evidence | Verdict |
+|---|---|---|
+| `browser.test.js` drops the answer with an HTTP relay, not a TCP relay | The old relay could close a spare connection instead, and then nothing was sent again. Every old assertion is still there, and it also demands exactly one copy, with the same ticket, at another node. It fails with either half of the guard taken out | The test was wrong. Stricter, except that the browser now reaches the relay without TLS. The file's first test still uses TLS |
