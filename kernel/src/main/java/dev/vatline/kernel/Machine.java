@@ -367,6 +367,7 @@ final class Machine implements Kernel {
 
     @Override
     public boolean repair(Repair.Batch batch) {
+        hosting.moving.hold(batch.holdsMoves());
         return (batch.repairs().isEmpty() || !hosting.retiring.isHandingOver()) && protocol.repairing.apply(batch);
     }
 

@@ -15,11 +15,14 @@ public final class Surveyor {
         survey = new Survey(abandoned);
     }
 
-    /** Returns false if this kernel has not abandoned exactly the same ones, or is in the middle of a move or a merge. Nothing that is found may then be used. */
+    /** Whether a kernel is in the middle of a move or a merge, so that it cannot be read. */
+    public static boolean isInTransit(int kernel, Rows rows) {
+        return MoveTables.hasVatInTwoKernels(rows) || Retiring.isHandingOver(kernel, rows);
+    }
+
+    /** Returns false if this kernel is in transit, or has not abandoned exactly the same ones. Nothing that is found may then be used. */
     public boolean read(int kernel, Rows rows) {
-        return !MoveTables.hasVatInTwoKernels(rows)
-                && !Retiring.isHandingOver(kernel, rows)
-                && survey.read(kernel, rows, tally -> VatTally.read(rows, tally));
+        return !isInTransit(kernel, rows) && survey.read(kernel, rows, tally -> VatTally.read(rows, tally));
     }
 
     public Survey.Findings finish(boolean renews) {

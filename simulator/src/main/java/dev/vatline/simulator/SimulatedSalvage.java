@@ -7,6 +7,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.Salvage;
 import dev.vatline.node.charter.Amendment;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,11 @@ public final class SimulatedSalvage implements Salvage.Tools {
             client = world.client(region);
         }
         return client.await(client.frontDesk().relist(heirs));
+    }
+
+    @Override
+    public void pause(Duration time) {
+        world.run(time);
     }
 
     @Override

@@ -14,12 +14,14 @@ import dev.vatline.node.diagnosis.Words;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -149,6 +151,12 @@ public final class AbandonCommand implements Callable<Integer> {
             try (Client client = Client.connect(options.inRegion(null))) {
                 return client.await(client.frontDesk().relist(heirs));
             }
+        }
+
+        @Override
+        public void pause(Duration time) {
+            System.err.println("Waiting for the moves that are under way.");
+            LockSupport.parkNanos(time.toNanos());
         }
 
         @Override

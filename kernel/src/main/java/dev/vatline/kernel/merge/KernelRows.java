@@ -47,7 +47,6 @@ public final class KernelRows {
             Space.UNREPORTED,
             Space.LAST_REPAIR,
             Space.LAST_BREAK,
-            Space.REDIRECTS,
             Space.SUCCESSORS,
             Space.MERGE,
             Space.AWAITED_KERNELS);

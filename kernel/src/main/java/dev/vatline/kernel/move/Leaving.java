@@ -228,7 +228,7 @@ public final class Leaving {
 
     private boolean mustGiveUp(MoveOut move) {
         return move.canBeGivenUp()
-                && (isHopeless(move) || protocol.abandonments.awaitsRepair() || isTargetRetiring(move));
+                && (isHopeless(move) || protocol.abandonments.awaitsLastRepair() || isTargetRetiring(move));
     }
 
     private boolean isTargetRetiring(MoveOut move) {

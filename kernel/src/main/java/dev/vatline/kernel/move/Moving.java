@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * row and the frame that copies it commit together.
  */
 public final class Moving {
+    /** Shorter than a move's patience, so that a survey whose command has died fails none. */
+    private static final long HOLD_MILLIS = 30_000;
+
     private final int self;
     private final Vats vats;
     private final Turns turns;
@@ -29,6 +32,7 @@ public final class Moving {
     private final PageTimer pagesIn;
     private final PageTimer pagesOut;
     private long closedUntilMillis = Long.MIN_VALUE;
+    private long heldUntilMillis = Long.MIN_VALUE;
 
     public Moving(
             int self,
@@ -124,6 +128,11 @@ public final class Moving {
         closedUntilMillis = steadyMillis;
     }
 
+    /** Has vats wait to come here, since a survey cannot read one that is in two kernels. */
+    public void hold(boolean isHeld) {
+        heldUntilMillis = isHeld ? leaving.nowMillis + HOLD_MILLIS : Long.MIN_VALUE;
+    }
+
     public void start(Act.MoveVat move) {
         leaving.start(move.object(), move.kernel(), move.promise());
     }
@@ -135,7 +144,8 @@ public final class Moving {
             case MoveFrame.Cut cut -> arriving.cut(cut);
             case MoveFrame.Signal signal -> {
                 switch (signal.step()) {
-                    case OFFER -> arriving.offered(signal, leaving.nowMillis < closedUntilMillis);
+                    case OFFER ->
+                        arriving.offered(signal, leaving.nowMillis < Math.max(closedUntilMillis, heldUntilMillis));
                     case CANCEL -> arriving.cancelled(signal);
                     case ARRIVED -> arriving.record(signal);
                     case SETTLED -> arriving.settled(signal.vat());

@@ -181,6 +181,21 @@ public final class Handles {
         }
     }
 
+    /** Whether {@link #steered} can change any copy. */
+    boolean steersCopies() {
+        return homes.hasRedirects();
+    }
+
+    /** Turns a copy away from an abandoned kernel. The one that it goes to may be too new to know where its object is. */
+    Copy steered(Copy copy) {
+        if (!(copy instanceof Copy.OfObject object) || !abandonments.has(object.home())) {
+            return copy;
+        }
+        Handle handle = Handle.of(object);
+        steer(handle);
+        return new Copy.OfObject(handle.name, handle.home, handle.weight, handle.fence());
+    }
+
     /** Has the kernel that a vat has left delete one of that vat's tickets. */
     void forgetAt(int kernel, long ticket) {
         links.post(kernel, Fence.NONE, false).fill(new MoveFrame.Forget(ticket));

@@ -110,7 +110,7 @@ public final class Handover {
 
     private List<Copy> pack(List<Copy> copies, Carrier carrier) {
         List<Copy> packed = new ArrayList<>(copies.size());
-        for (Copy copy : copies) {
+        for (Copy copy : transit.steered(copies)) {
             if (!(copy instanceof Copy.OfPromise promise)) {
                 packed.add(copy);
             } else if (transit.take(promise.ticket()) instanceof Ticket.Answered(Answer answer)) {

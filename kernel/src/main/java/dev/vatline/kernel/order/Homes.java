@@ -209,6 +209,15 @@ public final class Homes {
         hints.put(object, home);
     }
 
+    /** An old hint could turn a handle to a kernel whose only way on is lost. No survey sees hints, so they must go. */
+    void forgetHints() {
+        hints.clear();
+    }
+
+    boolean hasRedirects() {
+        return redirects.size() > 0;
+    }
+
     /** As {@link #learn}, for a hint that no detour could bring again. */
     void remember(long object, int home) {
         learn(object, home);

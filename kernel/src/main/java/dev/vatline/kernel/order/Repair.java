@@ -53,6 +53,7 @@ public sealed interface Repair {
      * Some repairs, to be made together and once.
      *
      * @param previous the id of the last batch that the kernel had made when it was surveyed, or of the one before this
+     * @param holdsMoves whether a survey may follow, so that vats should stay where they are for now
      */
-    record Batch(long previous, long id, List<Repair> repairs) {}
+    record Batch(long previous, long id, List<Repair> repairs, boolean holdsMoves) {}
 }

@@ -33,7 +33,10 @@ public final class Repairing {
             protocol.router.endStep();
         }
         if (isRepaired && !protocol.abandonments.isRepaired(peer)) {
-            protocol.links.giveUpOn(peer);
+            giveUpOn(peer);
+        }
+        if (isRepaired) {
+            protocol.abandonments.noteRepairedEverywhere(peer);
         }
     }
 
@@ -94,8 +97,13 @@ public final class Repairing {
                 protocol.exports.takeStranded(holder, name);
             }
             case Repair.Forget(int home, long position) -> protocol.abandonments.forget(home, position);
-            case Repair.GiveUp(int kernel) -> protocol.links.giveUpOn(kernel);
+            case Repair.GiveUp(int kernel) -> giveUpOn(kernel);
         }
+    }
+
+    private void giveUpOn(int kernel) {
+        protocol.homes.forgetHints();
+        protocol.links.giveUpOn(kernel);
     }
 
     /** Corrects a count. A name that has retired since the survey needs no correction. */

@@ -121,7 +121,11 @@ public final class Survey extends Tally {
                 grips.add(new Grip(id, export.vat, new Handle(key.major(), id, Fence.NONE, 0), true));
             }
         });
-        Space.REDIRECTS.forEach(rows, (key, in) -> redirects.put(new Key(id, key.major()), in.count()));
+        Space.REDIRECTS.forEach(rows, (key, in) -> {
+            int home = in.count();
+            redirects.put(new Key(id, key.major()), home);
+            hinted(key.major(), home);
+        });
         Space.WATCHERS.forEach(rows, (_, in) -> paths.watcher(Watcher.read(in)));
         Space.HELD.forEach(rows, (_, in) -> paths.frame(id, Frame.read(in), true));
         Space.CONNECTIONS.forEach(rows, (key, in) -> {
@@ -155,6 +159,7 @@ public final class Survey extends Tally {
         resolvers.finish(excessWeights(), links, paths, this::add);
         boolean mustWait = weigh();
         mustWait |= paths.finish(links.seams(), this::add);
+        loose.forEach(this::announce);
         for (int id : lastBatches.keySet()) {
             links.abandonedBy(id).forEach((gone, hasGivenUp) -> {
                 if (!hasGivenUp) {
@@ -162,7 +167,6 @@ public final class Survey extends Tally {
                 }
             });
         }
-        loose.forEach(this::announce);
         mustWait |= changes.stream().anyMatch(change -> isCutOff(change.minor(), (int) change.major()));
         boolean isLast = !mustWait && repairs.isEmpty();
         counts.forEach(this::credit);
@@ -175,7 +179,10 @@ public final class Survey extends Tally {
         for (Grip grip : grips) {
             stranded += review(grip, renews) ? 1 : 0;
         }
-        return new Findings(repairs, lastBatches, isLast, stranded);
+        // A vat that moves meanwhile misses its renewal, which only another survey can show.
+        boolean hasRenewed =
+                renews && repairs.values().stream().flatMap(List::stream).anyMatch(Repair.Renew.class::isInstance);
+        return new Findings(repairs, lastBatches, isLast && !hasRenewed, stranded);
     }
 
     @Override
@@ -266,6 +273,13 @@ public final class Survey extends Tally {
         follow(handle.home, Fence.with(handle.followed(), handle.refill));
     }
 
+    /** Notes a home that a handle may yet be turned to. */
+    private void hinted(long object, int home) {
+        if (!abandoned.isEmpty()) {
+            loose.add(new Handle(object, home, Fence.NONE, 0));
+        }
+    }
+
     private void follow(int home, long[] fence) {
         Arrays.stream(fence).forEach(position -> followed.add(new Key(home, position)));
     }
@@ -298,6 +312,7 @@ public final class Survey extends Tally {
                 paths.answer(told.ticket() == told.promise() ? told.vat() : Names.NONE, told.ticket());
                 arriving(told.answer().copies());
             }
+            case MoveFrame.Reached reached when !reached.isStranded() -> hinted(reached.object(), reached.home());
             case MoveFrame.Undone undone -> named(undone.call());
             case MoveFrame.Forget(long name) -> usedTickets.add(name);
             case MoveFrame.Relayed relayed -> {

@@ -83,6 +83,15 @@ public final class Transit {
 
     /** Takes copies out of transit, with each promise that has been answered meanwhile replaced by its answer. */
     List<Copy> collect(List<Copy> copies) {
+        return steered(withAnswers(copies));
+    }
+
+    /** No copy leaves a kernel, or enters a c-list, by a lost way if a survey has found another. */
+    List<Copy> steered(List<Copy> copies) {
+        return handles.steersCopies() ? copies.stream().map(handles::steered).toList() : copies;
+    }
+
+    private List<Copy> withAnswers(List<Copy> copies) {
         if (!Copy.hasTickets(copies)) {
             return copies;
         }
@@ -99,7 +108,7 @@ public final class Transit {
 
     /** Moves a chain into its next frame. Each unresolved promise is watched for the next kernel instead of this one. */
     Steps move(Steps steps, Carrier carrier) {
-        if (!steps.hasTickets() || carrier.kernel() == store.kernel()) {
+        if (!(steps.hasTickets() || handles.steersCopies()) || carrier.kernel() == store.kernel()) {
             return steps;
         }
         List<Parcel> moved = new ArrayList<>();

@@ -4,6 +4,8 @@ import dev.vatline.base.Decoder;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +24,9 @@ public final class Abandonments {
 
     private final Table<Boolean> stranded;
     private final Table<Unreported> unreported;
+
+    /** The kernels whose last repair the cluster's map records. Each leader is told again as it opens. */
+    private final Set<Integer> repairedEverywhere = new HashSet<>();
 
     public Abandonments(Store store) {
         kernels = store.table(Space.ABANDONED, (isRepaired, out) -> out.flag(isRepaired), Decoder::flag);
@@ -71,6 +76,15 @@ public final class Abandonments {
     /** Whether some kernel has been abandoned, and the others have yet to be repaired. */
     public boolean awaitsRepair() {
         return kernels().anyMatch(kernel -> !isRepaired(kernel));
+    }
+
+    /** Whether a survey may yet find repairs. Each names a kernel, so no vat may leave the one where it was seen. */
+    public boolean awaitsLastRepair() {
+        return kernels().anyMatch(kernel -> !repairedEverywhere.contains(kernel));
+    }
+
+    public void noteRepairedEverywhere(int kernel) {
+        repairedEverywhere.add(kernel);
     }
 
     public boolean isRepaired(int kernel) {

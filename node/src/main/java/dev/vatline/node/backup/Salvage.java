@@ -7,6 +7,7 @@ import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.platform.wire.ClusterMap;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -25,11 +26,15 @@ import java.util.stream.IntStream;
 public final class Salvage {
     private static final int BATCH_REPAIRS = 500;
     private static final int MOST_SURVEYS = 20;
+    private static final int MOST_PAUSES = 30;
+    private static final Duration PAUSE = Duration.ofMillis(250);
 
     /** What a salvage needs besides an operator's requests. */
     public interface Tools extends Backup.Waiter {
         /** Calls {@code FrontDesk.relist}, and returns its result. */
         List<String> relist(List<Integer> heirs);
+
+        void pause(Duration time);
 
         /** Hears of each survey once its repairs are made. */
         void repaired(Survey.Findings findings);
@@ -63,17 +68,14 @@ public final class Salvage {
      * @throws BackupException if a kernel did not take part
      */
     public Report run(boolean renews) {
-        Map<Integer, List<Repair>> none = new TreeMap<>();
-        map.liveKernels().forEach(seat -> none.put(seat.kernel(), List.of()));
-        send(none, Map.of());
         List<String> notes = List.of();
         long brokenPromises = 0;
         for (int surveys = 1; surveys <= MOST_SURVEYS; surveys++) {
-            Survey.Findings findings = survey(renews);
+            Survey.Findings findings = surveyAtRest(renews);
             if (surveys == 1 && !map.unrepaired().isEmpty()) {
                 notes = tools.relist(heirs());
             }
-            send(findings.repairs(), findings.lastBatches());
+            send(findings.repairs(), findings.lastBatches(), new Round(map, true));
             tools.repaired(findings);
             brokenPromises += findings.repairs().values().stream()
                     .flatMap(List::stream)
@@ -82,6 +84,8 @@ public final class Salvage {
             if (findings.isLast()) {
                 AdminRequest done = new AdminRequest.Amend(new Amendment.Repaired(map.unrepaired()));
                 Source.expect("the cluster", tools.await(admin.ask(done)), AdminReply.Done.class);
+                // A kernel with the old map would still look for names in the lost shards.
+                reachAll(false);
                 return new Report(notes, surveys, brokenPromises, findings.strandedReferences());
             }
         }
@@ -91,6 +95,27 @@ public final class Salvage {
 
     /** Finds what is to be repaired, and changes nothing. */
     public Survey.Findings survey(boolean renews) {
+        try {
+            return read(renews);
+        } catch (SurveyReader.InTransit e) {
+            throw new BackupException(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Has new moves wait, and surveys once those under way have ended. */
+    private Survey.Findings surveyAtRest(boolean renews) {
+        for (int pauses = 1; pauses <= MOST_PAUSES; pauses++) {
+            reachAll(true);
+            try {
+                return read(renews);
+            } catch (SurveyReader.InTransit _) {
+                tools.pause(PAUSE.multipliedBy(pauses));
+            }
+        }
+        return survey(renews);
+    }
+
+    private Survey.Findings read(boolean renews) {
         Set<Integer> abandoned =
                 map.heirs().stream().map(ClusterMap.Heir::abandoned).collect(Collectors.toSet());
         return Snapshot.take(
@@ -111,33 +136,44 @@ public final class Salvage {
                 .toList();
     }
 
+    /** Returns once every kernel has the present map. */
+    private void reachAll(boolean holdsMoves) {
+        Round round = new Round(Snapshot.charter(admin, tools).map(), holdsMoves);
+        Map<Integer, List<Repair>> none = new TreeMap<>();
+        round.map.liveKernels().forEach(seat -> none.put(seat.kernel(), List.of()));
+        send(none, Map.of(), round);
+    }
+
     /** Each kernel gets its batches in order, and at least one. A few kernels get theirs at a time. */
-    private void send(Map<Integer, List<Repair>> repairs, Map<Integer, Long> lastBatches) {
+    private void send(Map<Integer, List<Repair>> repairs, Map<Integer, Long> lastBatches, Round round) {
         Deque<SentBatch> underWay = new ArrayDeque<>();
         Deque<Integer> unstarted = new ArrayDeque<>(repairs.keySet());
         while (!(unstarted.isEmpty() && underWay.isEmpty())) {
             while (underWay.size() < Snapshot.KERNELS_AT_ONCE && !unstarted.isEmpty()) {
                 int kernel = unstarted.remove();
-                underWay.add(
-                        send(kernel, lastBatches.getOrDefault(kernel, 0L), repairs.getOrDefault(kernel, List.of())));
+                underWay.add(send(
+                        kernel, lastBatches.getOrDefault(kernel, 0L), repairs.getOrDefault(kernel, List.of()), round));
             }
             SentBatch sent = underWay.remove();
             Source.expect("kernel " + sent.kernel, tools.await(sent.reply), AdminReply.Done.class);
             if (!sent.rest.isEmpty()) {
-                underWay.add(send(sent.kernel, sent.id, sent.rest));
+                underWay.add(send(sent.kernel, sent.id, sent.rest, round));
             }
         }
     }
 
+    private record Round(ClusterMap map, boolean holdsMoves) {}
+
     private record SentBatch(int kernel, long id, List<Repair> rest, CompletableFuture<AdminReply> reply) {}
 
-    private SentBatch send(int kernel, long previous, List<Repair> repairs) {
+    private SentBatch send(int kernel, long previous, List<Repair> repairs, Round round) {
         int count = Math.min(BATCH_REPAIRS, repairs.size());
-        Repair.Batch batch = new Repair.Batch(previous, ids.nextLong(1, Long.MAX_VALUE), repairs.subList(0, count));
+        Repair.Batch batch = new Repair.Batch(
+                previous, ids.nextLong(1, Long.MAX_VALUE), repairs.subList(0, count), round.holdsMoves);
         return new SentBatch(
                 kernel,
                 batch.id(),
                 repairs.subList(count, repairs.size()),
-                admin.ask(new AdminRequest.MakeRepairs(kernel, map.version(), batch)));
+                admin.ask(new AdminRequest.MakeRepairs(kernel, round.map.version(), batch)));
     }
 }

@@ -52,6 +52,15 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
         }
     }
 
+    /** Ends a survey that has met a move or a merge. A later one may succeed. */
+    static final class InTransit extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        InTransit(int kernel) {
+            super("a vat is moving to or from kernel " + kernel + ", or that kernel is being merged into another");
+        }
+    }
+
     private final Surveyor surveyor;
     private final boolean renews;
     private final Map<Integer, Copied> unfinished = new HashMap<>();
@@ -70,6 +79,9 @@ final class SurveyReader implements Snapshot.Reader<Survey.Findings> {
 
     @Override
     public void finish(int kernel) {
+        if (Surveyor.isInTransit(kernel, rows(kernel))) {
+            throw new InTransit(kernel);
+        }
         if (!surveyor.read(kernel, rows(kernel))) {
             throw new BackupException("kernel " + kernel + " has not abandoned the same kernels as the others");
         }
