@@ -19,6 +19,11 @@ public interface Topology {
         return false;
     }
 
+    /** Whether some kernel has been abandoned, and its last repair has yet to be made. */
+    default boolean isRepairing() {
+        return false;
+    }
+
     /** The kernel that one has been merged into, or itself. */
     default int successorOf(int kernel) {
         return kernel;

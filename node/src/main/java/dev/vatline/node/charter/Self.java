@@ -107,6 +107,11 @@ public final class Self implements Topology {
     }
 
     @Override
+    public boolean isRepairing() {
+        return !map().unrepaired().isEmpty();
+    }
+
+    @Override
     public int successorOf(int kernel) {
         return map().successorOf(kernel);
     }

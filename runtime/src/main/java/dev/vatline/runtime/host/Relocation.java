@@ -61,7 +61,7 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
     }
 
     Promise<Directory.Entry> send(String name, int target, Promise<Void> prepared) {
-        if (!prepared.succeeded()) {
+        if (!prepared.succeeded() || !shard.vats().containsKey(name)) {
             return finish(name, target, prepared);
         }
         Shard.Listing vat = shard.listing(name, Reach.UNLIMITED);
@@ -73,6 +73,10 @@ record Relocation(Shard shard, Hosts hosts, Waits waits) {
         shard.moves().remove(name);
         if (!moved.succeeded()) {
             return Promise.failed(moved.failure().orElseThrow());
+        }
+        if (!shard.vats().containsKey(name)) {
+            // Its kernel was abandoned. Throwing would undo the removal, and later requests would wait for ever.
+            return Promise.failed(new Refusals.NoSuchVat(name));
         }
         if (hosts.topology().isAbandoned(target)) {
             shard.vats().remove(name);

@@ -53,6 +53,8 @@ record Shard(
     /** Two vats that are each placed beside the other would otherwise wait for ever. */
     private static final Duration NEIGHBOUR_TIMEOUT = Duration.ofMinutes(1);
 
+    private static final Duration REPAIR_POLL = Duration.ofMillis(500);
+
     private static final int NOWHERE = -1;
 
     Remote find(String name, Reach reach) {
@@ -107,12 +109,19 @@ record Shard(
     Promise<Void> unregister(String name, Reach reach) {
         Remote ahead = ahead(name);
         Remote awaited = ahead == null ? moves.get(name) : ahead;
+        if (awaited == null && hosts.topology().isRepairing()) {
+            return queue(name, unregisterBuilt(name, reach));
+        }
         return awaited == null
                 ? unregisterBuilt(name, reach)
                 : enqueue(name, awaited, steps -> steps.unregisterBuilt(name, reach));
     }
 
     Promise<Void> unregisterBuilt(String name, Reach reach) {
+        if (hosts.topology().isRepairing()) {
+            // The listing may name a kernel that the vat has left, and relisting could put an ended vat's name back.
+            return waits.after(REPAIR_POLL).unregisterBuilt(name, reach);
+        }
         Remote root = findNow(name, reach);
         // Only a step that format 1 saved, which is in no queue, can find this.
         if (!isBuilt(root)) {
@@ -206,7 +215,11 @@ record Shard(
     }
 
     private <R extends Remote> R enqueue(String name, Remote ahead, Function<HostSteps, R> later) {
-        R result = later.apply(waits.after(ahead));
+        return queue(name, later.apply(waits.after(ahead)));
+    }
+
+    /** Has later requests about a name wait for this result. */
+    private <R extends Remote> R queue(String name, R result) {
         queues.put(name, result);
         waits.after(result).leftQueue(name);
         return result;
