@@ -16,6 +16,7 @@ final class KernelChoice {
     private volatile @Nullable ClusterMap map;
     private volatile int kernel = NO_KERNEL;
     private @Nullable Address hint;
+    private @Nullable Long fingerprint;
     private int attempt;
     private int stranger;
 
@@ -45,6 +46,12 @@ final class KernelChoice {
 
     String cluster() {
         return map == null ? "" : map().cluster();
+    }
+
+    /** Whether a node is of the cluster that answered first. One that is restored keeps its name, but not its map. */
+    boolean isSameCluster(long nodesFingerprint) {
+        fingerprint = Objects.requireNonNullElse(fingerprint, nodesFingerprint);
+        return fingerprint == nodesFingerprint;
     }
 
     void learn(@Nullable ClusterMap newer) {

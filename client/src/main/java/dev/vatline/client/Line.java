@@ -180,6 +180,11 @@ final class Line implements Connection.Listener {
                 isServed = true;
                 owner.received(reader.read(bytes));
             }
+            case FromNode.Welcome welcome
+            when !route.isSameCluster(welcome.fingerprint()) ->
+                owner.received(List.of(new ToClient.Ended(
+                        ToClient.Cause.LOST_HISTORY,
+                        "the cluster at " + address + " has been founded anew, as from a backup")));
             case FromNode.Welcome welcome -> {
                 route.learn(welcome.map());
                 welcomed(welcome.node());

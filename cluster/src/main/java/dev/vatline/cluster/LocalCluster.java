@@ -2,6 +2,7 @@ package dev.vatline.cluster;
 
 import dev.vatline.client.ClientOptions;
 import dev.vatline.kernel.Census;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.node.admin.Health;
 import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Origin;
@@ -104,7 +105,9 @@ public final class LocalCluster implements AutoCloseable {
                 Files.delete(node.configFile());
             }
         }
-        Files.writeString(files.origin(), origin.setting() + "\n");
+        Files.writeString(
+                files.origin(),
+                origin.withNewToken(Tokens.digest(files.token())).setting() + "\n");
         try (LocalCluster cluster = prepare(plan, folder)) {
             return cluster.nodes.stream().map(node -> files.config(node.name())).toList();
         }

@@ -1,6 +1,7 @@
 package dev.vatline.log;
 
 import dev.vatline.log.file.DiskScope;
+import dev.vatline.log.raft.DivergedException;
 import dev.vatline.log.store.DamageException;
 import dev.vatline.platform.disk.UnreadableException;
 
@@ -15,6 +16,7 @@ final class DiskTrouble {
     private final Replica.Identity identity;
     private final LogTuning tuning;
     private String checkpointDamage = "";
+    private boolean hasDiverged;
     private boolean hasFailed;
     private boolean hasFailedRead;
 
@@ -30,7 +32,8 @@ final class DiskTrouble {
     /** Returns whether the disk should be given time before the next try. */
     boolean add(RuntimeException failure) {
         if (failure instanceof DamageException) {
-            distrustCheckpoint(String.valueOf(failure.getMessage()));
+            checkpointDamage = String.valueOf(failure.getMessage());
+            hasDiverged |= failure.getCause() instanceof DivergedException;
             return false;
         }
         hasFailed = true;
@@ -38,8 +41,10 @@ final class DiskTrouble {
         return true;
     }
 
+    /** The replica has commits that its group lacks. It must start again, but its files may be their only copy. */
     void distrustCheckpoint(String reason) {
         checkpointDamage = reason;
+        hasDiverged = true;
     }
 
     /** Reads the replica's folder, unless the disk still fails. Blocks. */
@@ -50,11 +55,16 @@ final class DiskTrouble {
             }
             storage.requireRoom(identity.group(), unfinishedBytes, tuning);
         }
-        return new Recovery(scope, storage, identity, tuning, checkpointDamage, hasFailedRead);
+        Recovery recovery = new Recovery(scope, storage, identity, tuning, checkpointDamage, hasFailedRead);
+        if (hasDiverged) {
+            recovery.keepDamage();
+        }
+        return recovery;
     }
 
     void clear() {
         checkpointDamage = "";
+        hasDiverged = false;
         hasFailed = false;
         hasFailedRead = false;
         unfinishedBytes = UNKNOWN;

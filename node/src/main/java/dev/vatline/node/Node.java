@@ -1,6 +1,8 @@
 package dev.vatline.node;
 
+import dev.vatline.base.Rows;
 import dev.vatline.kernel.Kernel;
+import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Leadership;
 import dev.vatline.node.access.Token;
 import dev.vatline.node.access.Tokens;
@@ -21,13 +23,16 @@ import dev.vatline.node.drive.KernelDriver;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
+import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.map.MapSync;
 import dev.vatline.node.map.TokenCheck;
 import dev.vatline.node.peer.ControlPath;
+import dev.vatline.node.peer.Incarnations;
 import dev.vatline.node.peer.PeerHandshake;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerRouter;
+import dev.vatline.node.peer.RestoreMarks;
 import dev.vatline.node.peer.Sender;
 import dev.vatline.node.replica.KernelOpener;
 import dev.vatline.node.replica.Leaders;
@@ -64,6 +69,7 @@ public final class Node implements Acceptor {
     private final ControlPath control;
     private final Shards shards;
     private final LoadMonitor load;
+    private final KernelPasts pasts;
     private final MapSync map;
     private final TokenCheck tokens;
     private final AdminRouter adminRouter;
@@ -79,7 +85,10 @@ public final class Node implements Acceptor {
         firstLoop = machine.loops().getFirst();
         SplittableRandom seeds = new SplittableRandom(machine.seed());
         time = new ClusterTime(firstLoop);
-        control = new ControlPath(machine.control(), self, machine.dialer(), seeds.split(), this::takeFromControl);
+        var incarnations = new Incarnations(self, machine.seed(), new RestoreMarks(firstLoop, machine.storage()));
+        control = new ControlPath(
+                machine.control(), self, incarnations, machine.dialer(), seeds.split(), this::takeFromControl);
+        pasts = new KernelPasts(firstLoop, machine.storage());
         Leaders leaders = new LocalLeaders(tuning, opener, bugs);
         var options = new PeerRouter.Options(
                 tuning.warmNodes(), tuning.secondCopies(), tuning.crowd(), tuning.diverts(), tuning.runsAhead());
@@ -90,7 +99,7 @@ public final class Node implements Acceptor {
 
         load = new LoadMonitor(machine, shards, tuning.balances());
         PeerRouter peers = shards.first().peers;
-        map = new MapSync(firstLoop, self, machine.storage(), peers, tuning.checkInMillis(), new FromMap());
+        map = new MapSync(firstLoop, self, machine.storage(), pasts, peers, tuning.checkInMillis(), new FromMap());
         tokens = new TokenCheck(firstLoop, self, map);
         adminRouter = new AdminRouter(firstLoop, self, peers.channels(), seeds.nextLong());
         overrides = new OverrideEntries(firstLoop, machine.storage(), adminRouter);
@@ -155,6 +164,11 @@ public final class Node implements Acceptor {
         };
     }
 
+    /** The number by which other nodes tell this process from any other of its name. */
+    public long incarnation() {
+        return control.incarnations().own();
+    }
+
     /** The newest charter that this node has. */
     public Charter charter() {
         return self.charter();
@@ -204,6 +218,11 @@ public final class Node implements Acceptor {
     /** Runs a task on the first loop once this node has been drained and removed from its cluster. */
     public void whenRemoved(Runnable task) {
         firstLoop.execute(() -> map.whenRemoved(task));
+    }
+
+    /** Tells {@code stop} why, on any loop, once another process has been given this node's name. This one must then end. */
+    public void whenDisplaced(Consumer<String> stop) {
+        control.incarnations().whenDisplaced(stop);
     }
 
     /** The kernels that run here now. This reads every loop's state, so it is only for loops that share one thread. */
@@ -350,6 +369,16 @@ public final class Node implements Acceptor {
         }
 
         @Override
+        public KernelPasts pasts() {
+            return pasts;
+        }
+
+        @Override
+        public void checkIn() {
+            firstLoop.execute(map::checkIn);
+        }
+
+        @Override
         public boolean knowsTime() {
             return time.isGoodFor(self.charter().layout().replicas());
         }
@@ -357,6 +386,10 @@ public final class Node implements Acceptor {
         @Override
         public KernelDriver startKernel(
                 int id, Leadership leadership, Loop loop, KernelDriver.Outlet outlet, Recorder recorder) {
+            if (self.charter().restoredKernels() > 0 && Restored.isBlank(leadership.rows())) {
+                Rows.Row skip = Restored.rowForNewKernel(time.nowMillis(loop));
+                leadership.rows().put(skip.key(), skip.value());
+            }
             Kernel kernel = opener.open(id, leadership.rows(), tuning.kernel());
             return new KernelDriver(id, kernel, leadership, loop, time, outlet, recorder);
         }
@@ -369,7 +402,6 @@ public final class Node implements Acceptor {
         @Override
         public void started(PeerMessage.Leader leader) {
             shards.tell(shard -> shard.peers.announce(leader));
-            firstLoop.execute(() -> map.started(leader.group()));
         }
 
         @Override

@@ -102,7 +102,8 @@ final class NodeLoop implements PeerRouter.Listener {
         complaints = new Complaints(loop);
         meters = new Meters(loop);
         tracer = new Tracer(loop, Long.reverse(machine.seed()) + number);
-        peers = new PeerRouter(loop, number, self, machine.dialer(), options, seeds.split(), this);
+        peers = new PeerRouter(
+                loop, number, self, control.incarnations(), machine.dialer(), options, seeds.split(), this);
         IntPredicate hasGroup = group -> Charter.loopOf(group, machine.loops().size()) == number;
         control.watch(peers.channels(), hasGroup);
         replicas = new Replicas(loop, self, hasGroup, outlet::mayFound, (group, reopen) -> {

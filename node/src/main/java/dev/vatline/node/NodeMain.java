@@ -31,7 +31,7 @@ public final class NodeMain {
         }
     }
 
-    /** Returns only when the node has been drained and removed. Throws if the map contradicts its file. */
+    /** Returns only when the node has been drained and removed. Throws if the map contradicts its file, or another process has its name. */
     public static void run(NodeConfig config) {
         Thread.setDefaultUncaughtExceptionHandler(NodeMain::crash);
         CheckpointTrial trial = CheckpointTrial.start(config.data());
@@ -39,12 +39,18 @@ public final class NodeMain {
             Runtime.getRuntime().addShutdownHook(new Thread(process::close, "vatline-stop"));
             var over = new CompletableFuture<Optional<String>>();
             process.node().requireRegion(config.region(), why -> over.complete(Optional.of(why)));
+            process.node().whenDisplaced(why -> over.complete(Optional.of(why)));
             trial.require();
             process.node().whenRemoved(() -> over.complete(Optional.empty()));
             over.join().ifPresent(why -> {
                 throw new IllegalStateException(why);
             });
-            LOG.info("{} has been removed from its cluster, and {} may be deleted", config.name(), config.data());
+            LOG.info(
+                    process.node().charter().map().heirs().isEmpty()
+                            ? "{} has been removed from its cluster, and {} may be deleted"
+                            : "{} has been removed from its cluster. If it held a kernel that was abandoned, {} may be all that is left of that",
+                    config.name(),
+                    config.data());
         }
     }
 

@@ -58,13 +58,17 @@ final class Fleet {
                 layout,
                 Tokens.digest(World.TOKEN),
                 founders,
-                plan.backup == null ? null : plan.backup.manifest().origin());
+                plan.backup == null ? null : plan.backup.manifest().origin().inAttempt(plan.seed));
         starter = new NodeStarter(plan, charter, engine, calendar);
         founders.forEach(founder -> addNode(founder.name(), founder.region()));
     }
 
     SimulatedNode addNode(String name, String region) {
-        Host host = network.addHost(name, region, new Peer.Node(name), costs.apply(name));
+        return addNode(name, name, region);
+    }
+
+    SimulatedNode addNode(String machine, String name, String region) {
+        Host host = network.addHost(machine, region, new Peer.Node(name), costs.apply(machine));
         SimulatedNode node = new SimulatedNode(host, starter, engine.trace());
         nodes.add(node);
         return node;

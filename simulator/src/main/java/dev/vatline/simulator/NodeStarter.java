@@ -53,6 +53,11 @@ final class NodeStarter {
         return calendar.newProcess().using(disk);
     }
 
+    /** Runs a task after a supervisor's pause. */
+    void later(Runnable task) {
+        engine.timeline().after(1_000_000_000, task);
+    }
+
     /** Fills a founder's new disk, if the cluster is founded from a backup. */
     void restore(Host host, SimulatedDisk disk) {
         if (plan.backup != null && founding.map().named(host.name()) != null) {
@@ -75,7 +80,7 @@ final class NodeStarter {
                 () -> Usage.NONE,
                 host.processor());
         Node node = Node.start(
-                host.name(),
+                host.nodeName(),
                 founding,
                 plan.tuning,
                 machine,

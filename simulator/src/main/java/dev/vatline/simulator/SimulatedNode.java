@@ -197,6 +197,11 @@ public final class SimulatedNode {
         return Objects.requireNonNull(node, "the node is down").charter();
     }
 
+    /** The number by which the other nodes know its process. It must be up. */
+    public long incarnation() {
+        return Objects.requireNonNull(node, "the node is down").incarnation();
+    }
+
     /** Whether it is up, and each of its replicas can be relied on for all that it ever acknowledged. */
     public boolean hasCaughtUp() {
         return !replicas().isEmpty() && troubles().findAny().isEmpty() && !disk.hidesDamage();
@@ -258,7 +263,22 @@ public final class SimulatedNode {
     }
 
     private void boot() {
-        process.run(() -> node = starter.start(host, process, disk));
+        SimulatedProcess own = process;
+        own.run(() -> {
+            node = starter.start(host, own, disk);
+            node.whenDisplaced(_ -> own.newLoop().execute(this::exitAsDisplaced));
+        });
+    }
+
+    /** As under a supervisor, it is started again a second later. */
+    private void exitAsDisplaced() {
+        SimulatedProcess displaced = process;
+        exit("exits, since another process has its name");
+        starter.later(() -> {
+            if (process == displaced) {
+                restart();
+            }
+        });
     }
 
     private void exit(String how) {

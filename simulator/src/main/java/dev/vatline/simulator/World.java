@@ -186,6 +186,11 @@ public final class World {
         return fleet.addNode(name, region);
     }
 
+    /** Starts a second process under a node's name, with an empty disk, on a machine that nobody dials. */
+    public SimulatedNode startTwin(SimulatedNode node) {
+        return fleet.addNode(node.name() + "-twin", node.name(), node.host().region());
+    }
+
     public SimulatedNode node(String name) {
         return fleet.node(name);
     }

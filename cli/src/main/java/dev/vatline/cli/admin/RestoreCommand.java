@@ -5,6 +5,8 @@ import dev.vatline.cli.cluster.LocalRestore;
 import dev.vatline.log.DataFolder;
 import dev.vatline.node.NodeProcess;
 import dev.vatline.node.backup.Restore;
+import dev.vatline.node.backup.RestoreRules;
+import dev.vatline.node.charter.Origin;
 import dev.vatline.node.config.ConfigFile;
 import dev.vatline.node.config.NodeConfig;
 import java.io.IOException;
@@ -14,9 +16,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -28,11 +32,14 @@ import picocli.CommandLine.Parameters;
             "Found a new cluster from a backup.",
             "",
             "Run it on each new node's machine, with that node's configuration, before the node first starts. Every"
-                    + " configuration needs the line that --check prints. With no configuration, it sets up the local"
+                    + " configuration needs the lines that one run of --check prints. With no configuration, it sets up the local"
                     + " cluster, which `vatline cluster up` then starts."
         })
 public final class RestoreCommand implements Callable<Integer> {
-    private record Result(BackupSummary backup, List<String> nodes) {}
+    private record Result(
+            BackupSummary backup,
+            List<String> nodes,
+            @Nullable String adminTokenSha256) {}
 
     @Parameters(index = "0", paramLabel = "FOLDER", description = "The backup.")
     private Path folder = Path.of("");
@@ -46,6 +53,17 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--check", description = "Only read the whole backup through, and say what it holds.")
     private boolean isCheck;
 
+    @Option(
+            names = "--new-token",
+            paramLabel = "FILE",
+            description = "With --check: make the new cluster's first token, and write its secret to this new file.")
+    private @Nullable Path tokenFile;
+
+    @Option(
+            names = "--allow-region-placement",
+            description = "Restore a cluster whose replicas were spread as one whose replicas are not.")
+    private boolean allowsRegion;
+
     @Option(names = "--json", description = "Print the result as one line of JSON.")
     private boolean json;
 
@@ -53,8 +71,13 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (tokenFile != null && (!isCheck || !files.isEmpty())) {
+            throw new IllegalArgumentException("--new-token goes with --check, and with no configuration");
+        }
         Restore restore = Restore.open(folder);
         List<NodeConfig> nodes = files.stream().map(ConfigFile::read).toList();
+        RestoreRules rules = new RestoreRules(restore.manifest(), allowsRegion);
+        nodes.forEach(node -> rules.check(node.name(), node.founding(), node.origin()));
         List<Integer> kernels = nodes.stream()
                 .flatMap(node -> restore.kernelsOf(node.founding(), node.name()).stream())
                 .distinct()
@@ -68,17 +91,32 @@ public final class RestoreCommand implements Callable<Integer> {
         } else if (!isCheck) {
             nodes.forEach(node -> restored.add(fill(restore, node)));
         }
-        BackupSummary summary = BackupSummary.of(restore.manifest());
+        String digest = tokenFile == null ? null : TokenCommand.writeSecret(tokenFile);
+        Origin origin = originOf(restore, nodes, digest);
+        BackupSummary summary = BackupSummary.of(restore.manifest(), origin);
         if (json) {
-            System.out.println(Json.line(new Result(summary, restored)));
+            System.out.println(Json.line(new Result(summary, restored, digest)));
         } else if (isCheck) {
             System.out.println("The backup is intact. It is of " + summary.describe() + ".");
-            System.out.println("To found a cluster from it, put this line under [cluster] on every node:");
-            System.out.println(restore.manifest().origin().setting());
+            System.out.println("To found a cluster from it, put this under [cluster] on every node:");
+            System.out.println(origin.setting());
+            System.out.println(
+                    digest == null
+                            ? "The old admin token will work again, even if it was revoked after the backup. To replace it, add --new-token FILE."
+                            : TokenCommand.setting(digest));
         } else {
             report(summary, restored);
         }
         return 0;
+    }
+
+    /** That of the configurations, or else of a new attempt. */
+    private static Origin originOf(Restore restore, List<NodeConfig> nodes, @Nullable String newToken) {
+        if (!nodes.isEmpty()) {
+            return Objects.requireNonNull(nodes.getFirst().origin());
+        }
+        Origin origin = restore.manifest().origin();
+        return newToken == null ? origin.inAttempt(new SecureRandom().nextLong()) : origin.withNewToken(newToken);
     }
 
     private void report(BackupSummary summary, List<String> restored) {

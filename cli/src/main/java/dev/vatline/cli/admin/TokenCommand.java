@@ -38,7 +38,7 @@ public final class TokenCommand {
             name = "first",
             description = "Make the token of a cluster that is not yet founded, for its configuration.")
     void first(@Parameters(paramLabel = "FILE", description = FILE) Path file) throws IOException {
-        System.out.println("admin_token_sha256 = \"" + writeSecret(file) + "\"");
+        System.out.println(setting(writeSecret(file)));
     }
 
     @Command(name = "create", description = "Create a token.")
@@ -143,8 +143,13 @@ public final class TokenCommand {
                 .charter();
     }
 
+    /** The line for a configuration file. */
+    static String setting(String digest) {
+        return "admin_token_sha256 = \"" + digest + "\"";
+    }
+
     /** Returns the secret's digest. */
-    private static String writeSecret(Path file) throws IOException {
+    static String writeSecret(Path file) throws IOException {
         String secret = Tokens.generate(new SecureRandom());
         PrivateFiles.create(file, secret + "\n");
         return Tokens.digest(secret);

@@ -47,7 +47,7 @@ public final class LocalRestore {
                         Collections.max(sizes.values()) * map.regions().size()))
                 .regions(map.regions())
                 .replicas(charter.layout().replicas())
-                .spread(charter.layout().placement() == Placement.SPREAD
+                .spread(charter.layout().placement() != Placement.REGION
                         && map.regions().size() >= charter.layout().replicas())
                 .kernelsPerNode(charter.layout().kernelsPerNode());
     }

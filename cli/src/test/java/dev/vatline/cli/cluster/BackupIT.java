@@ -42,7 +42,11 @@ class BackupIT {
             Client old = Client.connect(cluster.clientOptions("eu").named("teller"));
             String setting = "restored = \""
                     + backUpAmongPayments(vatline, cluster, old).get("restored").asString() + "\"";
-            assertThat(vatline.succeed("restore saved --check").output()).contains(setting);
+            assertThat(vatline.succeed("restore saved --check").output())
+                    .as("the line of another attempt")
+                    .contains(setting.substring(0, setting.indexOf('-')), setting.substring(setting.lastIndexOf(' ')))
+                    .doesNotContain(setting);
+
             cluster.killAll();
 
             LocalNode straggler = cluster.node("eu-3");
@@ -112,7 +116,7 @@ class BackupIT {
             Path file = node.dataFolder().resolveSibling("node.toml");
             command += " " + file;
             if (nodes.size() == 1) {
-                assertThat(vatline.run(command).output()).contains("is not for this backup", setting);
+                assertThat(vatline.run(command).output()).contains("is not for this backup", "restore --check");
             }
             Files.writeString(file, Files.readString(file).replace("[cluster]", "[cluster]\n" + setting));
             if (nodes.size() == 1) {

@@ -13,12 +13,25 @@ public final class Restored {
     /** It also skips this many for each millisecond of the backup's age, past what an earlier restore is likely to have used. */
     private static final long SKIPPED_PER_MILLI = 1 << 10;
 
+    /** And this many once that has come to a quarter of what is left, which takes about 200 days. It lasts for 70 years. */
+    private static final long SKIPPED_PER_LATE_MILLI = 1 << 3;
+
+    private static final long QUARTER_MILLIS = Names.SERIALS / 4 / SKIPPED_PER_MILLI;
+
     private static final byte[] KEY = {Space.HEADER.code(), 1};
 
     private Restored() {}
 
     public static Rows.Row row(long backupMillis) {
         return new Rows.Row(KEY.clone(), new Encoder().number(backupMillis).finish());
+    }
+
+    /**
+     * The row for a kernel that is added to a restored cluster. The old cluster, or another restore, may have had one of that
+     * number. It has no backup to count from, so it skips by the date, which gives each skip again only after 200 days.
+     */
+    public static Rows.Row rowForNewKernel(long nowMillis) {
+        return row(nowMillis - Math.floorMod(nowMillis, QUARTER_MILLIS));
     }
 
     /**
@@ -31,7 +44,10 @@ public final class Restored {
             store.rowsToChange().delete(KEY);
             long left = Names.SERIALS - store.nextSerial();
             long ageMillis = store.timeMillis() - Decoder.whole(row, Decoder::number);
-            store.takeSerials(left / SKIPPED_SHARE + Math.clamp(ageMillis * SKIPPED_PER_MILLI, 0, left / 4));
+            long lateMillis = ageMillis - left / 4 / SKIPPED_PER_MILLI;
+            store.takeSerials(left / SKIPPED_SHARE
+                    + Math.clamp(ageMillis * SKIPPED_PER_MILLI, 0, left / 4)
+                    + Math.clamp(lateMillis * SKIPPED_PER_LATE_MILLI, 0, left / 4));
         }
         return row != null;
     }

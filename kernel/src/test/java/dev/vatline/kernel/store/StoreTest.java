@@ -7,6 +7,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.rig.MemoryRows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -193,6 +194,20 @@ class StoreTest {
         assertThat(store.nextSerial()).isBetween(1_000_000_000_000L, Names.SERIALS / 60);
         store.flush();
         assertThat(Restored.isBlank(rows)).isFalse();
+    }
+
+    @Test
+    void aLaterRestoreSkipsFurtherHoweverOldTheBackupIs() {
+        assertThat(firstSerialAfter(Duration.ofDays(400)))
+                .isLessThan(firstSerialAfter(Duration.ofDays(401)) - 100_000_000);
+    }
+
+    private long firstSerialAfter(Duration age) {
+        rows.put(Restored.row(0).key(), Restored.row(0).value());
+        open(1);
+        store.advanceTime(age.toMillis());
+        Restored.take(store);
+        return store.nextSerial();
     }
 
     @Test

@@ -13,6 +13,7 @@ public final class DesiredMembers {
     private int preferredLeader = Replica.NOBODY;
     private long mapVersion;
     private boolean mayFound = true;
+    private boolean hasBegun;
     private boolean isRetiring;
 
     /** The voters that the group should have, or none to leave it as it is. */
@@ -69,7 +70,17 @@ public final class DesiredMembers {
     }
 
     public boolean mayFound() {
+        return mayFound && !hasBegun;
+    }
+
+    /** Whether the members are recent enough to include any that have history. */
+    boolean areRecent() {
         return mayFound;
+    }
+
+    /** The group is known to have had entries, so members that have none have lost them. */
+    public void begin() {
+        hasBegun = true;
     }
 
     public void setMayFound(boolean mayFound) {

@@ -29,7 +29,7 @@ public final class LoneVoterCheck {
             return false;
         }
         if (passed.knowsOf(wishes.members()) && passed.knowsOf(wishes.leaving())) {
-            wasConfirmed |= wishes.mayFound();
+            wasConfirmed |= wishes.areRecent();
             return false;
         }
         // A current map named nobody else, so in a move away from here the others are newcomers. But if another is

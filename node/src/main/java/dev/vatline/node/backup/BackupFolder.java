@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,11 @@ final class BackupFolder {
     private final Path path;
     private final Map<Path, FileChannel> files = new LinkedHashMap<>();
 
-    private BackupFolder(Path path) {
+    private final List<Path> changedFolders;
+
+    private BackupFolder(Path path, List<Path> changedFolders) {
         this.path = path;
+        this.changedFolders = changedFolders;
     }
 
     static BackupFolder create(Path path) {
@@ -33,10 +37,22 @@ final class BackupFolder {
                     throw new BackupException(path + " is not empty: each backup needs a folder of its own");
                 }
             }
+            return new BackupFolder(path, withAncestors(path.toRealPath()));
         } catch (IOException e) {
             throw new BackupException("cannot make the folder " + path, e);
         }
-        return new BackupFolder(path);
+    }
+
+    /** Any of these may have just been made, by this backup or by one that failed. One that cannot be read was not. */
+    static List<Path> withAncestors(Path folder) throws IOException {
+        Object device = Files.getAttribute(folder, "unix:dev");
+        List<Path> folders = new ArrayList<>();
+        for (Path each = folder;
+                each != null && Files.isReadable(each) && device.equals(Files.getAttribute(each, "unix:dev"));
+                each = each.getParent()) {
+            folders.add(each);
+        }
+        return folders;
     }
 
     static Path kernelFile(Path folder, int kernel) {
@@ -55,10 +71,8 @@ final class BackupFolder {
         write(file, channel, ByteBuffer.wrap(manifest.encode()));
         syncAndClose(file, channel);
         try {
-            syncAndClose(path, FileChannel.open(path));
-            Path parent = path.toRealPath().getParent();
-            if (parent != null && Files.isReadable(parent)) {
-                syncAndClose(parent, FileChannel.open(parent));
+            for (Path folder : changedFolders) {
+                syncAndClose(folder, FileChannel.open(folder));
             }
         } catch (IOException e) {
             throw new BackupException("cannot sync " + path, e);

@@ -7,7 +7,7 @@ import dev.vatline.kernel.store.Restored;
 import dev.vatline.log.Seed;
 import dev.vatline.log.Storage;
 import dev.vatline.node.charter.Charter;
-import dev.vatline.node.charter.Founding;
+import dev.vatline.node.peer.RestoreMarks;
 import dev.vatline.platform.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,10 +48,6 @@ public record Restore(Path folder, Manifest manifest) {
     /** The kernels that a founder of the new cluster holds. Only their files are needed on its machine. */
     public List<Integer> kernelsOf(Charter founding, String node) {
         ClusterMap.Member member = founding.map().named(node);
-        if (!Founding.isFrom(founding, manifest.origin())) {
-            throw new BackupException("the configuration of " + node + " is not for this backup. Put this line under"
-                    + " [cluster] on every node: " + manifest.origin().setting());
-        }
         if (member == null) {
             throw new BackupException(node + " is not among cluster.nodes, so it has nothing to restore");
         }
@@ -70,6 +66,7 @@ public record Restore(Path folder, Manifest manifest) {
         if (!storage.groups().isEmpty()) {
             throw new BackupException("the data folder of " + node + " is not empty");
         }
+        RestoreMarks.mark(storage, salt);
         for (int kernel : kernelsOf(founding, node)) {
             try (Seed seed = new Seed(storage, kernel)) {
                 seed.add(Restored.row(manifest.started().toEpochMilli()));

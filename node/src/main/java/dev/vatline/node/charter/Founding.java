@@ -77,15 +77,9 @@ public final class Founding {
         return new Charter(fingerprint, layout, map, keepers, firstMembers, tokens, restored);
     }
 
-    /** Whether a first charter is that of a cluster with this origin. */
-    public static boolean isFrom(Charter founding, Origin origin) {
-        return fingerprint(founding, origin) == founding.fingerprint()
-                && Origin.of(origin.backup(), founding.map()).equals(origin);
-    }
-
-    /** It covers the backup's number, so a restored cluster refuses the old one's nodes even if all else is the same. */
+    /** It covers the origin's numbers, so a restored cluster refuses the nodes of the old one and of any other restore. */
     private static long fingerprint(Charter of, @Nullable Origin origin) {
-        long backup = origin == null ? 0 : origin.backup();
+        long backup = origin == null ? 0 : origin.backup() ^ origin.attempt();
         Charter unsigned = new Charter(
                 backup, of.layout(), of.map(), of.keepers(), of.firstMembers(), of.tokens(), of.restoredKernels());
         return ByteBuffer.wrap(Tokens.sha256(unsigned.encode())).getLong();

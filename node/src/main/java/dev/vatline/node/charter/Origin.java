@@ -1,8 +1,11 @@
 package dev.vatline.node.charter;
 
+import dev.vatline.base.Encoder;
 import dev.vatline.base.Names;
+import dev.vatline.node.access.Tokens;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.Retiree;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -17,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The backup that a cluster is founded from, and the kernels that it must therefore have. Its text, such as {@code
- * 5f3a09c2d1e84b67 6 eu*3 us*3 eu*1}, is the setting {@code cluster.restored}.
+ * 5f3a09c2d1e84b67-0c41d7e29ab35f68 6 eu*3 us*3 eu*1}, is the setting {@code cluster.restored}.
  *
+ * @param attempt tells restores of one backup apart. Clusters that earlier releases restored have {@link #NO_ATTEMPT}.
  * @param regions of each kernel, by its number. An abandoned one has {@code @} and its heir's number instead, and a
  *     retired one has {@code >} and its heir's number, or {@code >>} if frames were stranded in it.
  */
-public record Origin(long backup, int directoryKernels, List<String> regions) {
+public record Origin(long backup, long attempt, int directoryKernels, List<String> regions) {
+    public static final long NO_ATTEMPT = 0;
+
+    private static final Pattern NUMBERS = Pattern.compile("(\\p{XDigit}{16})(?:-(\\p{XDigit}{16}))?");
     private static final Pattern RUN = Pattern.compile("([^*]+)\\*([1-9][0-9]{0,4})");
 
     private static final Pattern HEIR = Pattern.compile("(@|>>?)(0|[1-9][0-9]{0,4})");
@@ -37,7 +44,17 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
                         kernel,
                         (Objects.requireNonNull(map.retirees().get(kernel)).hasStranded() ? ">>" : ">")
                                 + map.successorOf(kernel)));
-        return new Origin(backup, map.directoryKernels(), List.copyOf(regions));
+        return new Origin(backup, NO_ATTEMPT, map.directoryKernels(), List.copyOf(regions));
+    }
+
+    public Origin inAttempt(long number) {
+        return new Origin(backup, number, directoryKernels, regions);
+    }
+
+    /** The attempt for which a token has just been made. Its number shows that the old cluster never had that token. */
+    public Origin withNewToken(String digest) {
+        byte[] seal = Tokens.sha256(new Encoder().number(backup).text(digest).finish());
+        return inAttempt(ByteBuffer.wrap(seal).getLong());
     }
 
     static boolean isGone(String region) {
@@ -72,7 +89,8 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
     /** Null if the text is not one that {@link #text} gives. */
     public static @Nullable Origin parse(String text) {
         String[] words = text.strip().split("\\s+", -1);
-        if (words.length < 3 || !words[0].matches("[0-9a-fA-F]{16}") || !words[1].matches("[1-9][0-9]{0,4}")) {
+        Matcher numbers = NUMBERS.matcher(words[0]);
+        if (words.length < 3 || !numbers.matches() || !words[1].matches("[1-9][0-9]{0,4}")) {
             return null;
         }
         List<String> regions = new ArrayList<>();
@@ -84,7 +102,11 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
             regions.addAll(Collections.nCopies(Integer.parseInt(run.group(2)), run.group(1)));
         }
         int directoryKernels = Integer.parseInt(words[1]);
-        Origin origin = new Origin(HexFormat.fromHexDigitsToLong(words[0]), directoryKernels, List.copyOf(regions));
+        Origin origin = new Origin(
+                HexFormat.fromHexDigitsToLong(numbers.group(1)),
+                numbers.group(2) == null ? NO_ATTEMPT : HexFormat.fromHexDigitsToLong(numbers.group(2)),
+                directoryKernels,
+                List.copyOf(regions));
         boolean fits = directoryKernels <= regions.size()
                 && origin.heirs().stream().allMatch(heir -> heir.kernel() < regions.size())
                 && origin.retirees().values().stream()
@@ -93,7 +115,10 @@ public record Origin(long backup, int directoryKernels, List<String> regions) {
     }
 
     public String text() {
-        StringBuilder text = new StringBuilder("%016x %d".formatted(backup, directoryKernels));
+        StringBuilder text = new StringBuilder("%016x".formatted(backup));
+        text.append(attempt == NO_ATTEMPT ? "" : "-%016x".formatted(attempt))
+                .append(' ')
+                .append(directoryKernels);
         int start = 0;
         for (int end = 1; end <= regions.size(); end++) {
             if (end == regions.size() || !regions.get(end).equals(regions.get(start))) {

@@ -79,7 +79,7 @@ final class ClientPort implements Connection.Listener, KernelDriver.Client, Repl
     /** Answers the hello of a client that has this version of the map. */
     ClientPort welcome(long mapVersion) {
         home.ports.add(this);
-        send(new FromNode.Welcome(self.id(), told.version() > mapVersion ? told : null));
+        send(new FromNode.Welcome(self.id(), self.charter().fingerprint(), told.version() > mapVersion ? told : null));
         return this;
     }
 

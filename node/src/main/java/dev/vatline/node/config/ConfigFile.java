@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.tomlj.Toml;
 import org.tomlj.TomlParseError;
 import org.tomlj.TomlParseResult;
@@ -86,6 +87,7 @@ public final class ConfigFile {
                 top.has("web") ? web(top, tls, listen) : null,
                 tracing(top, file),
                 founding,
+                origin(cluster(top)),
                 tuning(top),
                 tuningSection(top).millis("collect_cycles", Duration.ofHours(1).toMillis(), 1000));
     }
@@ -163,8 +165,8 @@ public final class ConfigFile {
         return url.getPath().length() > 1 ? url : url.resolve("/v1/traces");
     }
 
-    private static Charter founding(Section top) {
-        Section cluster = top.section(
+    private static Section cluster(Section top) {
+        return top.section(
                 "cluster",
                 "name",
                 "replicas",
@@ -173,6 +175,18 @@ public final class ConfigFile {
                 "admin_token_sha256",
                 "restored",
                 "nodes");
+    }
+
+    private static @Nullable Origin origin(Section cluster) {
+        Origin origin = cluster.has("restored") ? Origin.parse(cluster.text("restored")) : null;
+        if (cluster.has("restored") && origin == null) {
+            throw cluster.mistake("restored", "must be exactly what `vatline restore --check` prints for the backup");
+        }
+        return origin;
+    }
+
+    private static Charter founding(Section top) {
+        Section cluster = cluster(top);
         String name = cluster.label("name");
         Layout layout = new Layout(
                 cluster.number("replicas", 3, 1, 3),
@@ -186,10 +200,7 @@ public final class ConfigFile {
             throw cluster.mistake(
                     "admin_token_sha256", "must be the 64 hexadecimal digits that `vatline token first` prints");
         }
-        Origin origin = cluster.has("restored") ? Origin.parse(cluster.text("restored")) : null;
-        if (cluster.has("restored") && origin == null) {
-            throw cluster.mistake("restored", "must be exactly what `vatline restore --check` prints for the backup");
-        }
+        Origin origin = origin(cluster);
         List<Founder> founders = founders(cluster);
         if (!cluster.has("placement")
                 && founders.stream().map(Founder::region).distinct().count() > 1) {

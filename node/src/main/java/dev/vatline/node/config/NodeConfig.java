@@ -2,6 +2,7 @@ package dev.vatline.node.config;
 
 import dev.vatline.node.Tuning;
 import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Origin;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.tls.Tls;
 import java.net.URI;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param conditions a file of delays, losses and partitions to inject
  * @param web null if the node has no web port
  * @param founding the cluster's first charter. A node that it does not list waits to be sent a newer one.
+ * @param origin null unless the cluster is founded from a backup
  * @param collectCyclesMillis the least time between two searches for cycles
  */
 public record NodeConfig(
@@ -30,6 +32,7 @@ public record NodeConfig(
         @Nullable Web web,
         Tracing tracing,
         Charter founding,
+        @Nullable Origin origin,
         Tuning tuning,
         long collectCyclesMillis) {
     /** Reads the TLS files, and refuses them unless they are sound and this node's. */

@@ -162,6 +162,7 @@ final class Amender {
                                 .formatted(kernel, partner.get()));
             }
             if (Planner.canChange(seat, roll)
+                    && !roll.hasLostHistory(kernel)
                     && partner.filter(
                                     other -> !Planner.canChange(draft.kernels().get(other), roll))
                             .isEmpty()) {
@@ -178,7 +179,7 @@ final class Amender {
                 .forEach(kernel -> lost.add(draft.kernels().get(kernel)));
         List<Seat> survivors = draft.liveKernels();
         List<Integer> silent = survivors.stream()
-                .filter(seat -> !Planner.canChange(seat, roll))
+                .filter(seat -> !Planner.canChange(seat, roll) || roll.hasLostHistory(seat.kernel()))
                 .map(Seat::kernel)
                 .toList();
         if (survivors.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.vatline.node.map;
 
+import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Standing;
@@ -21,6 +22,7 @@ final class CheckIns {
     private final long deadAfterMillis;
     private final Map<Integer, Long> heardMillis = new HashMap<>();
     private final Map<Integer, Long> absentSinceMillis = new HashMap<>();
+    private final Map<Integer, Long> refusedMillis = new HashMap<>();
     private Set<String> presentRegions = Set.of();
     private long regionReturnedMillis;
     private long nowMillis;
@@ -35,6 +37,21 @@ final class CheckIns {
     void heard(int node, long atMillis) {
         heardMillis.put(node, atMillis);
         absentSinceMillis.remove(node);
+    }
+
+    /** Notes what a kernel's leader has said of it. */
+    void led(Progress report, long atMillis) {
+        if (report.kind() == Progress.Kind.LOST) {
+            refusedMillis.put(report.kernel(), atMillis);
+        } else {
+            refusedMillis.remove(report.kernel());
+        }
+    }
+
+    /** Whether a kernel's leader has just said that it refuses to serve for that reason. */
+    boolean hasLostHistory(int kernel) {
+        Long refused = refusedMillis.get(kernel);
+        return refused != null && nowMillis - refused <= silentAfterMillis;
     }
 
     void advance(ClusterMap map, long toMillis) {

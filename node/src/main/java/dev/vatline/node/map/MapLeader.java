@@ -13,8 +13,9 @@ import dev.vatline.node.charter.Amendment;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Self;
 import dev.vatline.node.load.ListedMove;
-import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.node.peer.Progress;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.wire.ClusterMap.Member;
 import dev.vatline.platform.wire.ClusterMap.Seat;
@@ -22,6 +23,9 @@ import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.values.directory.AuditEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +60,8 @@ public final class MapLeader {
     private final VatBalancer vats = new VatBalancer(measurements);
     private final List<ListedMove> vatMoves = new ArrayList<>();
     private final MoveLog moveLog;
-    private final StartedKernels started;
+    private final KernelRecords records;
+    private final Map<Integer, Runnable> unproven = new TreeMap<>();
     private final KeeperEntries auditLog;
     private Charter latest;
     private int lastSummoned;
@@ -70,7 +75,7 @@ public final class MapLeader {
         this.outlet = outlet;
         roll = new CheckIns(loop.steadyMillis(), checkInMillis, deadAfterMillis);
         moveLog = new MoveLog(leadership.rows());
-        started = new StartedKernels(leadership.rows());
+        records = new KernelRecords(leadership);
         auditLog = new KeeperEntries(leadership.rows());
         byte[] saved = leadership.rows().get(ROW);
         Charter committed = saved == null ? self.charter() : Charter.decode(saved);
@@ -84,18 +89,25 @@ public final class MapLeader {
         roll.heard(node, loop.steadyMillis());
     }
 
-    public void reported(int node, LoadReport load) {
-        measurements.add(node, load);
+    void reported(int node, PeerMessage.CheckIn checkIn) {
+        measurements.add(node, checkIn.load());
+        records.add(checkIn.led(), checkIn.begun());
+        checkIn.led().forEach(report -> roll.led(report, loop.steadyMillis()));
     }
 
-    void started(List<Integer> kernels) {
-        if (started.add(kernels)) {
-            leadership.commit(() -> {});
-        }
+    /** Runs {@code then} once all that has been reported has committed, and nobody can know of a kernel that this leader does not. */
+    void prove(int node, Runnable then) {
+        unproven.put(node, then);
+        proveIfPossible();
     }
 
-    byte[] startedKernels() {
-        return started.encode();
+    PeerMessage.Counted answer(int node, long term, boolean isProven) {
+        List<Progress> held = latest.map().kernels().stream()
+                .filter(seat -> seat.replicas().contains(node) || seat.leaving().contains(node))
+                .map(seat -> records.progress(seat.kernel()))
+                .filter(Objects::nonNull)
+                .toList();
+        return new PeerMessage.Counted(self.charter().version(), term, isProven, records.begun(), held);
     }
 
     /** Lists vats that a kernel has given to another. */
@@ -176,6 +188,8 @@ public final class MapLeader {
         timer = loop.schedule(PLAN_NANOS, this::plan);
         refresh();
         summonAbsent();
+        records.commit();
+        proveIfPossible();
         if (leadership.isBacklogged() || !roll.isComplete(latest.map())) {
             return;
         }
@@ -202,6 +216,15 @@ public final class MapLeader {
             leadership.commit(() -> {});
         }
         vatMoves.clear();
+    }
+
+    private void proveIfPossible() {
+        if (unproven.isEmpty() || (records.isNew() && !roll.isComplete(self.map()))) {
+            return;
+        }
+        List<Runnable> waiting = List.copyOf(unproven.values());
+        unproven.clear();
+        leadership.confirm(() -> waiting.forEach(Runnable::run));
     }
 
     private ListedMove describe(Decision decision) {

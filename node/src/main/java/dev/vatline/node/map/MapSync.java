@@ -12,6 +12,7 @@ import dev.vatline.node.peer.Channels;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerRouter;
+import dev.vatline.node.peer.Progress;
 import dev.vatline.node.peer.Routes;
 import dev.vatline.node.peer.Sender;
 import dev.vatline.platform.Loop;
@@ -19,8 +20,6 @@ import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.platform.wire.ClusterMap.Seat;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,7 +71,7 @@ public final class MapSync implements MapLeader.Outlet {
     private final Routes routes;
     private final long checkInMillis;
     private final Listener listener;
-    private final Set<Integer> started = new TreeSet<>();
+    private final KernelPasts pasts;
     private LoadReport load = LoadReport.NONE;
     private boolean isMeasuring;
     private long savedVersion;
@@ -86,10 +85,18 @@ public final class MapSync implements MapLeader.Outlet {
     private boolean isStopped;
     private Runnable whenRemoved = () -> {};
 
-    public MapSync(Loop loop, Self self, Storage storage, PeerRouter peers, long checkInMillis, Listener listener) {
+    public MapSync(
+            Loop loop,
+            Self self,
+            Storage storage,
+            KernelPasts pasts,
+            PeerRouter peers,
+            long checkInMillis,
+            Listener listener) {
         this.loop = loop;
         this.self = self;
         this.storage = storage;
+        this.pasts = pasts;
         this.checkInMillis = checkInMillis;
         this.listener = listener;
         channels = peers.channels();
@@ -141,12 +148,14 @@ public final class MapSync implements MapLeader.Outlet {
                 }
             }
             case PeerMessage.CharterCopy(byte[] charter) -> offered(charter);
-            case PeerMessage.CheckIn(LoadReport report, List<Integer> kernels) -> {
+            case PeerMessage.CheckIn checkIn -> {
                 if (keeper != null) {
-                    keeper.reported(sender.node(), report);
-                    keeper.started(kernels);
+                    keeper.reported(sender.node(), checkIn);
                 }
                 count(sender, keeper);
+                if (keeper != null && checkIn.needsProof()) {
+                    keeper.prove(sender.node(), () -> answer(sender, keeper, true));
+                }
             }
             case PeerMessage.Settled(Seat seat, long version) -> {
                 if (keeper != null) {
@@ -160,14 +169,15 @@ public final class MapSync implements MapLeader.Outlet {
                     keeper.moved(move);
                 }
             }
-            case PeerMessage.Counted(long version, long term, byte[] kernels) -> {
+            case PeerMessage.Counted(long version, long term, boolean isProven, byte[] begun, List<Progress> held) -> {
                 unansweredCheckIns = 0;
                 routes.heard(Charter.KEEPERS, sender.node(), term);
                 fetchIfNewer(sender, version);
                 if (version <= self.charter().version()) {
                     confirmedMillis = loop.steadyMillis();
                 }
-                if (witnesses.keeperHas(version, kernels)) {
+                boolean isNews = pasts.hear(isProven, begun, held);
+                if ((isProven && witnesses.keeperHas(version)) || isNews) {
                     listener.charterChanged();
                 }
                 sweepIfCurrent(version);
@@ -193,14 +203,10 @@ public final class MapSync implements MapLeader.Outlet {
 
     public void checkIn() {
         if (self.id() != ClusterMap.NOBODY && !isStopped) {
-            routes.send(Charter.KEEPERS, new PeerMessage.CheckIn(load, List.copyOf(started)), true);
-        }
-    }
-
-    /** A group has begun to serve here. */
-    public void started(int group) {
-        if (group != Charter.KEEPERS && started.add(group)) {
-            checkIn();
+            routes.send(
+                    Charter.KEEPERS,
+                    new PeerMessage.CheckIn(pasts.reports(), pasts.begun(), pasts.needsProof(), load),
+                    true);
         }
     }
 
@@ -284,14 +290,17 @@ public final class MapSync implements MapLeader.Outlet {
     }
 
     private void count(Sender sender, @Nullable MapLeader keeper) {
-        PeerMessage.Leader leader = listener.leaderOfMap();
         if (keeper == null) {
-            sender.reply(leader);
+            sender.reply(listener.leaderOfMap());
             sender.reply(new PeerMessage.Here(self.charter().version()));
         } else {
             keeper.checkedIn(sender.node());
-            sender.reply(new PeerMessage.Counted(self.charter().version(), leader.term(), keeper.startedKernels()));
+            answer(sender, keeper, false);
         }
+    }
+
+    private void answer(Sender sender, MapLeader keeper, boolean isProven) {
+        sender.reply(keeper.answer(sender.node(), listener.leaderOfMap().term(), isProven));
     }
 
     /** Many peers may tell of one version at once, and one copy is enough. */

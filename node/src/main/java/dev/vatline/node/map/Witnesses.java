@@ -1,7 +1,6 @@
 package dev.vatline.node.map;
 
 import dev.vatline.node.charter.Charter;
-import java.util.BitSet;
 
 /**
  * What others have said of the charter since this process began. A group's only founder needs no vote, so nobody in the
@@ -14,13 +13,11 @@ final class Witnesses {
 
     private volatile long keepersVersion = UNHEARD;
     private volatile long peersVersion = UNHEARD;
-    private volatile BitSet startedKernels = new BitSet();
 
     /** Notes the first answer from the map's leader, and returns whether this is it. */
-    boolean keeperHas(long version, byte[] started) {
+    boolean keeperHas(long version) {
         boolean isFirst = keepersVersion == UNHEARD;
         if (isFirst) {
-            startedKernels = BitSet.valueOf(started);
             keepersVersion = version;
         }
         return isFirst;
@@ -35,13 +32,10 @@ final class Witnesses {
         return isFirst;
     }
 
-    /** Whether a group is not known to have served, and a charter is recent enough to name all who could have its history. */
+    /** Whether a charter is recent enough to name all who could have a group's history, and the keepers have had their say. */
     boolean allowFounding(Charter charter, int group) {
-        int founders = charter.firstMembers(group).size();
-        if (founders > 1) {
-            boolean hasNoWitness =
-                    group == Charter.KEEPERS || charter.map().nodes().size() == founders;
-            return hasNoWitness || (keepersVersion != UNHEARD && !startedKernels.get(group));
+        if (charter.firstMembers(group).size() > 1) {
+            return group == Charter.KEEPERS || keepersVersion != UNHEARD;
         }
         return group == Charter.KEEPERS
                 ? charter.map().nodes().size() == 1 || charter.version() >= peersVersion

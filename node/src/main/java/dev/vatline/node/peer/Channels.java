@@ -52,6 +52,7 @@ public final class Channels {
 
     final Loop loop;
     final Diversions diversions;
+    final Incarnations incarnations;
 
     private final int loopNumber;
     private final Self self;
@@ -78,6 +79,7 @@ public final class Channels {
             Loop loop,
             int loopNumber,
             Self self,
+            Incarnations incarnations,
             Dialer dialer,
             RandomGenerator random,
             Events events,
@@ -86,6 +88,7 @@ public final class Channels {
         this.loop = loop;
         this.loopNumber = loopNumber;
         this.self = self;
+        this.incarnations = incarnations;
         this.dialer = dialer;
         this.events = events;
         diversions = new Diversions(this, self, loopNumber, events, diverts);
@@ -211,6 +214,7 @@ public final class Channels {
     /** The listener for a connection that another node opened. Any loop may call this. */
     Connection.Listener accept(Connection connection, int node, PeerMessage.Hello hello) {
         PeerConnection line = new PeerConnection(this, node, hello.lane(), false, _ -> connection);
+        line.bind(hello.sender().number());
         loop.execute(() -> adopt(line, new Origin(node, hello.lane(), hello.loop())));
         return line;
     }
@@ -240,6 +244,7 @@ public final class Channels {
 
     void closed(PeerConnection line, String reason) {
         open.remove(line);
+        incarnations.closed(line);
         if (!line.isDialled) {
             accepted.values().remove(line);
         }
@@ -340,7 +345,9 @@ public final class Channels {
                 member.name(),
                 charter.version(),
                 loopNumber,
-                lane);
+                lane,
+                incarnations.introductionTo(member.id()),
+                incarnations.of(member.id()));
         PeerConnection line = new PeerConnection(
                 this,
                 member.id(),

@@ -43,17 +43,22 @@ public final class ControlPath implements Channels.Events {
     public ControlPath(
             Loop loop,
             Self self,
+            Incarnations incarnations,
             Dialer dialer,
             RandomGenerator random,
             BiConsumer<Sender, PeerMessage.ForGroup> replicas) {
         this.loop = loop;
         this.self = self;
         this.replicas = replicas;
-        channels = new Channels(loop, 0, self, dialer, random, this, false);
+        channels = new Channels(loop, 0, self, incarnations, dialer, random, this, false);
     }
 
     public Channels channels() {
         return channels;
+    }
+
+    public Incarnations incarnations() {
+        return channels.incarnations;
     }
 
     /** Speaks for the groups of the loop that has these channels. Only before {@link #start}. */

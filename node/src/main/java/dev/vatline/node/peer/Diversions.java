@@ -24,10 +24,16 @@ final class Diversions {
     private static final Logger LOG = LoggerFactory.getLogger(Diversions.class);
 
     /** The first sender of a message that took a diversion. Answers go back the same way. */
-    private record Diverted(int node, int here, int loop, PeerConnection middle) implements Sender {
+    private record Diverted(PeerMessage.Diversion way, long own, PeerConnection middle) implements Sender {
+        @Override
+        public int node() {
+            return way.from();
+        }
+
         @Override
         public void reply(PeerMessage message) {
-            middle.reply(new PeerMessage.Diversion(here, node, loop, message.encode()));
+            middle.reply(
+                    new PeerMessage.Diversion(way.to(), way.from(), way.loop(), own, way.sender(), message.encode()));
         }
 
         @Override
@@ -116,7 +122,13 @@ final class Diversions {
     }
 
     PeerMessage wrap(int node, PeerMessage message) {
-        return new PeerMessage.Diversion(self.id(), node, loopNumber, message.encode());
+        return new PeerMessage.Diversion(
+                self.id(),
+                node,
+                loopNumber,
+                channels.incarnations.own(),
+                channels.incarnations.of(node),
+                message.encode());
     }
 
     void received(PeerConnection line, PeerMessage.Echo echo) {
@@ -138,12 +150,15 @@ final class Diversions {
             channels.passOn(diversion, line.lane);
             return;
         }
-        Sender sender = new Diverted(diversion.from(), self.id(), diversion.loop(), line);
+        Sender sender = new Diverted(diversion, channels.incarnations.own(), line);
         if (self.map().nodes().size() <= diversion.from()
                 || self.map().node(diversion.from()).standing() == ClusterMap.Standing.REMOVED) {
             return;
         }
         PeerMessage message = PeerMessage.decode(diversion.message());
+        if (!isBetweenCurrentProcesses(diversion, message)) {
+            return;
+        }
         Way way = new Way(diversion.from(), line.lane);
         if (message instanceof PeerMessage.Echo(boolean isAnswer)) {
             Doubt doubt = doubts.get(way);
@@ -163,6 +178,13 @@ final class Diversions {
             }
             events.received(sender, message);
         }
+    }
+
+    /** Any process answers an echo, since that is how its sender hears of a restart while the direct path is cut. */
+    private boolean isBetweenCurrentProcesses(PeerMessage.Diversion diversion, PeerMessage message) {
+        Incarnations incarnations = channels.incarnations;
+        return incarnations.meet(diversion.from(), diversion.sender(), channels.loop.steadyMillis()) == null
+                && (incarnations.isOwn(diversion.meant()) || message instanceof PeerMessage.Echo);
     }
 
     private void tick() {

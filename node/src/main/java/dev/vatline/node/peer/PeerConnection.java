@@ -26,6 +26,10 @@ final class PeerConnection implements Connection.Listener, Sender {
     private final Channels channels;
     private final int node;
     private final Connection connection;
+
+    /** Set by any loop, once the process at the other end has lost its name. */
+    private volatile boolean isShut;
+
     private boolean isAnswered;
     private boolean isClosed;
     private boolean isPinged;
@@ -143,6 +147,24 @@ final class PeerConnection implements Connection.Listener, Sender {
         return true;
     }
 
+    /** Ties it to the process at its other end, which has just been found to have its node's name. */
+    void bind(long incarnation) {
+        if (!channels.incarnations.opened(this, incarnation)) {
+            shut();
+        }
+    }
+
+    /** Nothing more passes. Any loop may call this. */
+    void shut() {
+        isShut = true;
+        channels.loop.execute(() -> close("another process has its name now"));
+    }
+
+    /** Any loop may call this. */
+    void challenge(long challenger) {
+        channels.loop.execute(() -> reply(new PeerMessage.Challenge(challenger, false)));
+    }
+
     void close(String reason) {
         connection.close();
         closed(connection, reason);
@@ -150,7 +172,7 @@ final class PeerConnection implements Connection.Listener, Sender {
 
     @Override
     public void received(Connection from, byte[] packet) {
-        if (isClosed) {
+        if (isClosed || isShut) {
             return;
         }
         PeerMessage message;
@@ -209,6 +231,14 @@ final class PeerConnection implements Connection.Listener, Sender {
                     reject(String.valueOf(e.getMessage()));
                 }
             }
+            case PeerMessage.Introduction(Incarnation other) -> meet(other);
+            case PeerMessage.Challenge(long challenger, boolean isAnswer) -> {
+                if (isAnswer) {
+                    channels.incarnations.answered(node, challenger);
+                } else {
+                    reply(new PeerMessage.Challenge(challenger, true));
+                }
+            }
             case PeerMessage.Hello _ -> reject("a second hello");
             case PeerMessage.Refused(String reason) -> {
                 refusal = Labels.printable(reason);
@@ -217,8 +247,19 @@ final class PeerConnection implements Connection.Listener, Sender {
         }
     }
 
+    private void meet(Incarnation other) {
+        Incarnations incarnations = channels.incarnations;
+        incarnations.heardFrom(node, other);
+        String objection = incarnations.meet(node, other, channels.loop.steadyMillis());
+        if (objection == null) {
+            bind(other.number());
+        } else {
+            close(objection);
+        }
+    }
+
     private boolean offer(byte[] packet) {
-        if (connection.backlogBytes() > MAX_BACKLOG_BYTES) {
+        if (isShut || connection.backlogBytes() > MAX_BACKLOG_BYTES) {
             return false;
         }
         connection.send(packet);

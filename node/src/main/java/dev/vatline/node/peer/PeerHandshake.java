@@ -82,7 +82,7 @@ public final class PeerHandshake implements Connection.Listener {
         if (objection != null) {
             refuse(objection);
         } else if (member != null) {
-            admit(member, hello);
+            meet(member, hello);
         } else if (charter.map().nodes().stream().anyMatch(node -> node.name().equals(name))) {
             connection.send(new PeerMessage.CharterCopy(charter.encode()).encode());
             refuse(name + " has been removed from the cluster");
@@ -110,6 +110,24 @@ public final class PeerHandshake implements Connection.Listener {
             return "both nodes are named " + name;
         }
         return null;
+    }
+
+    private void meet(Member member, PeerMessage.Hello hello) {
+        Incarnations incarnations = control.incarnations;
+        incarnations.heardFrom(member.id(), hello.sender());
+        String objection = incarnations.meet(
+                member.id(), hello.sender(), channels.getFirst().loop.steadyMillis());
+        connection.send(new PeerMessage.Introduction(incarnations.introductionTo(member.id())).encode());
+        if (objection != null) {
+            refuse(objection);
+        } else if (incarnations.isOwn(hello.meant())) {
+            admit(member, hello);
+        } else {
+            // What follows the hello was for an earlier process. The sender now knows of this one, and dials again.
+            isRefused = true;
+            connection.send(new PeerMessage.Refused("it has restarted").encode());
+            connection.close();
+        }
     }
 
     private void admit(Member member, PeerMessage.Hello hello) {

@@ -2,7 +2,6 @@ package dev.vatline.node.peer;
 
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
-import dev.vatline.base.Names;
 import dev.vatline.node.load.ListedMove;
 import dev.vatline.node.load.LoadReport;
 import dev.vatline.node.load.ShedOrder;
@@ -34,9 +33,25 @@ public sealed interface PeerMessage {
      *
      * @param to the node that was meant, in case another now has its address.
      * @param loop the sender's. The receiver moves the connection to its own loop of that number.
+     * @param meant the number of the process that the packets behind this one are for, if the sender knows of one
      */
-    record Hello(int version, long fingerprint, String cluster, String to, long charterVersion, int loop, Lane lane)
+    record Hello(
+            int version,
+            long fingerprint,
+            String cluster,
+            String to,
+            long charterVersion,
+            int loop,
+            Lane lane,
+            Incarnation sender,
+            long meant)
             implements OfLine {}
+
+    /** The first answer to a member's {@link Hello}. */
+    record Introduction(Incarnation sender) implements OfLine {}
+
+    /** Asks a process to show that it still runs, because another claims its name. See {@link Incarnations}. */
+    record Challenge(long challenger, boolean isAnswer) implements OfLine {}
 
     /** The last thing on a connection. It keeps its form in every version. */
     record Refused(String reason) implements OfLine {}
@@ -50,8 +65,10 @@ public sealed interface PeerMessage {
      * A message between two nodes, on its way through a third region. See {@link Diversions}.
      *
      * @param loop of the node that sent the message, or the one that this answers
+     * @param sender the number of the process that sent it
+     * @param meant the number of the process that it is for, if the sender knows of one
      */
-    record Diversion(int from, int to, int loop, byte[] message) implements OfLine {}
+    record Diversion(int from, int to, int loop, long sender, long meant, byte[] message) implements OfLine {}
 
     /** Answers {@link Hello} and {@link Ping}, and announces a new charter. */
     record Here(long charterVersion) implements OfMap {}
@@ -132,11 +149,22 @@ public sealed interface PeerMessage {
     /** Copies of packets from one of the sender's kernels, for the receiver to keep in {@link Escrow}. */
     record Entrusted(int kernel, List<Relayed> packets) implements PeerMessage {}
 
-    /** Tells the leading keeper that the sender is alive, how busy, and which kernels its process has run. */
-    record CheckIn(LoadReport load, List<Integer> started) implements OfMap {}
+    /**
+     * Tells the leading keeper that the sender is alive, how busy, and how far the kernels that it leads have come.
+     *
+     * @param begun a bit for each kernel that the sender knows to have begun
+     * @param needsProof whether the answer should wait until a majority of the keepers is behind it
+     */
+    record CheckIn(List<Progress> led, byte[] begun, boolean needsProof, LoadReport load) implements OfMap {}
 
-    /** The leading keeper's answer to {@link CheckIn}, and so proof that no newer charter is known. It has a bit for each kernel that has served. */
-    record Counted(long charterVersion, long term, byte[] started) implements OfMap {}
+    /**
+     * The leading keeper's answer to {@link CheckIn}, and so proof that no newer charter is known.
+     *
+     * @param begun a bit for each kernel that has begun
+     * @param held what it remembers of the kernels that the receiver holds
+     */
+    record Counted(long charterVersion, long term, boolean isProven, byte[] begun, List<Progress> held)
+            implements OfMap {}
 
     /** Asks for the charter, if it is newer than this. */
     record Fetch(long charterVersion) implements OfMap {}
@@ -174,8 +202,12 @@ public sealed interface PeerMessage {
             case Hello hello -> {
                 out.tag(0).number(hello.version).number(hello.fingerprint).text(hello.cluster);
                 out.text(hello.to).number(hello.charterVersion).number(hello.loop);
-                out.text(hello.lane.name());
+                hello.sender.write(out.text(hello.lane.name()));
+                out.number(hello.meant);
             }
+            case Introduction(Incarnation sender) -> sender.write(out.tag(33));
+            case Challenge(long challenger, boolean isAnswer) ->
+                out.tag(34).number(challenger).flag(isAnswer);
             case Refused(String reason) -> out.tag(1).text(reason);
             case Ping _ -> out.tag(2);
             case Echo(boolean isAnswer) -> out.tag(30).flag(isAnswer);
@@ -184,6 +216,8 @@ public sealed interface PeerMessage {
                         .number(diversion.from)
                         .number(diversion.to)
                         .number(diversion.loop)
+                        .number(diversion.sender)
+                        .number(diversion.meant)
                         .bytes(diversion.message);
             case Here(long charterVersion) -> out.tag(3).number(charterVersion);
             case LinkPacket link -> {
@@ -226,8 +260,9 @@ public sealed interface PeerMessage {
                 out.tag(Tags.RELAYED).number(relayed.from).number(relayed.to).flag(relayed.isInward);
                 out.flag(relayed.lane == Lane.COPIES).bytes(relayed.message);
             }
-            case CheckIn(LoadReport load, List<Integer> started) ->
-                load.write(out.tag(7).list(started, (kernel, to) -> to.number(kernel)));
+            case CheckIn it ->
+                it.load.write(
+                        out.tag(7).list(it.led, Progress::write).bytes(it.begun).flag(it.needsProof));
             case Fetch(long charterVersion) -> out.tag(8).number(charterVersion);
             case CharterCopy(byte[] charter) -> out.tag(9).bytes(charter);
             case Settled(Seat seat, long charterVersion) -> {
@@ -236,8 +271,10 @@ public sealed interface PeerMessage {
             }
             case Shed(ShedOrder order) -> order.write(out.tag(50));
             case Moved(ListedMove move) -> move.write(out.tag(51));
-            case Counted(long charterVersion, long term, byte[] started) ->
-                out.tag(13).number(charterVersion).number(term).bytes(started);
+            case Counted it -> {
+                out.tag(13).number(it.charterVersion).number(it.term).flag(it.isProven);
+                out.bytes(it.begun).list(it.held, Progress::write);
+            }
             case AskTime(long askedMillis) -> out.tag(40).number(askedMillis);
             case TellTime time ->
                 out.tag(41).number(time.askedMillis).number(time.wallMillis).number(time.agreedMillis);
@@ -252,7 +289,7 @@ public sealed interface PeerMessage {
         int tag = start.tag();
         int version = tag == 0 ? start.count() : VERSION;
         if (version != VERSION) {
-            return new Hello(version, 0, "", "", 0, 0, Lane.LINKS);
+            return new Hello(version, 0, "", "", 0, 0, Lane.LINKS, new Incarnation(0, 0, List.of()), 0);
         }
         return Decoder.whole(packet, PeerMessage::read);
     }
@@ -273,11 +310,15 @@ public sealed interface PeerMessage {
                         in.text(),
                         in.number(),
                         in.count(),
-                        ClusterMap.constant(Lane.class, in));
+                        ClusterMap.constant(Lane.class, in),
+                        Incarnation.read(in),
+                        in.number());
+            case 33 -> new Introduction(Incarnation.read(in));
+            case 34 -> new Challenge(in.number(), in.flag());
             case 1 -> new Refused(in.text());
             case 2 -> new Ping();
             case 30 -> new Echo(in.flag());
-            case 31 -> new Diversion(in.count(), in.count(), in.count(), in.bytes());
+            case 31 -> new Diversion(in.count(), in.count(), in.count(), in.number(), in.number(), in.bytes());
             case 3 -> new Here(in.number());
             case Tags.LINK_PACKET ->
                 new LinkPacket(
@@ -303,16 +344,13 @@ public sealed interface PeerMessage {
                         in.count(),
                         in.list(each -> new Relayed(each.count(), each.count(), false, Lane.LINKS, each.bytes())));
             case 6 -> new Lossy();
-            case 7 -> {
-                List<Integer> started = in.list(from -> from.below(Names.MAX_KERNELS));
-                yield new CheckIn(LoadReport.read(in), started);
-            }
+            case 7 -> new CheckIn(in.list(Progress::read), in.bytes(), in.flag(), LoadReport.read(in));
             case 8 -> new Fetch(in.number());
             case 9 -> new CharterCopy(in.bytes());
             case 10 -> new Settled(Seat.read(in), in.number());
             case 11 -> new Ask(in.number(), in.bytes());
             case 12 -> new Answer(in.number(), in.bytes());
-            case 13 -> new Counted(in.number(), in.number(), in.bytes());
+            case 13 -> new Counted(in.number(), in.number(), in.flag(), in.bytes(), in.list(Progress::read));
             case 20 -> new Enlist(in.count());
             case 21 -> new Enlisted();
             case 22 -> new Funnel(in.count(), in.count());

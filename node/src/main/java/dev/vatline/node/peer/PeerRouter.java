@@ -42,6 +42,7 @@ public final class PeerRouter implements Channels.Events {
             Loop loop,
             int loopNumber,
             Self self,
+            Incarnations incarnations,
             Dialer dialer,
             Options options,
             SplittableRandom random,
@@ -50,7 +51,7 @@ public final class PeerRouter implements Channels.Events {
         this.listener = listener;
         this.random = random;
         this.options = options;
-        channels = new Channels(loop, loopNumber, self, dialer, random, this, options.diverts);
+        channels = new Channels(loop, loopNumber, self, incarnations, dialer, random, this, options.diverts);
         crowding = new Crowding(loop, self, channels, options.crowd);
         funnels = new Funnels(loop, self, channels, crowding);
         routes = new Routes(loop, self, channels, funnels, random, listener::routeChanged);

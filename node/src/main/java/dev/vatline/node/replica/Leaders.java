@@ -2,6 +2,7 @@ package dev.vatline.node.replica;
 
 import dev.vatline.log.Leadership;
 import dev.vatline.node.drive.KernelDriver;
+import dev.vatline.node.map.KernelPasts;
 import dev.vatline.node.map.MapLeader;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.telemetry.Recorder;
@@ -11,6 +12,11 @@ import dev.vatline.platform.wire.ClusterMap.Seat;
 /** Starts what runs on a replica that leads, and hears what it has to tell its node. It is called on any loop. */
 public interface Leaders {
     LostHistories lostHistories();
+
+    KernelPasts pasts();
+
+    /** Tells the keepers now what is {@linkplain KernelPasts#report reported} to them. */
+    void checkIn();
 
     /** Whether the node knows the time well enough to run a kernel. */
     boolean knowsTime();

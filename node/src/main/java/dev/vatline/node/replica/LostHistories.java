@@ -1,19 +1,17 @@
 package dev.vatline.node.replica;
 
 import dev.vatline.log.Storage;
+import dev.vatline.node.SavedFile;
 import dev.vatline.platform.Loop;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The groups that this node must not serve, because their only replica has lost history. That is saved: after a restart
- * the kernel might run on, past the point where a peer could tell. Any loop may use it.
+ * The groups whose only replica an earlier release found to have lost history, which it noted in files beside them. They
+ * must still not be served. A {@link HistoryCheck} keeps its own refusals in the kernel's rows. Any loop may use this.
  */
 public final class LostHistories {
-    private static final Logger LOG = LoggerFactory.getLogger(LostHistories.class);
     private static final String FILE = "lost-history-";
 
     private final Loop loop;
@@ -36,20 +34,11 @@ public final class LostHistories {
         return reasons.getOrDefault(group, "");
     }
 
-    void record(int group, String reason) {
-        reasons.put(group, reason);
-        loop.execute(() ->
-                loop.offload(() -> storage.save(FILE + group, reason.getBytes(StandardCharsets.UTF_8)), failure -> {
-                    if (failure != null) {
-                        LOG.warn("Cannot save a refusal: {}", failure.getMessage());
-                    }
-                }));
-    }
-
     /** The copy that was refused is being replaced by another node's. */
     void forget(int group) {
         if (!reason(group).isEmpty()) {
-            record(group, "");
+            reasons.remove(group);
+            new SavedFile(loop, storage, FILE + group).save(new byte[0]);
         }
     }
 }

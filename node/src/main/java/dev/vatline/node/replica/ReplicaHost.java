@@ -72,6 +72,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private final Supplier<Recorder> recorders;
     private final Consumer<ReplicaHost> reopen;
     private final Capture capture;
+    private final HistoryCheck history;
     private final Replica replica;
     private final Set<Visitor> waitingClients = new LinkedHashSet<>();
 
@@ -84,6 +85,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     private int term;
     private long resignedTerm = -1;
     private String problem = "";
+    private boolean isMapRecent;
     private boolean isClosed;
 
     public ReplicaHost(
@@ -107,6 +109,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         this.recorders = recorders;
         this.reopen = reopen;
         capture = new Capture(loop);
+        history = new HistoryCheck(group, leaders.pasts());
         self = node.id();
         replica = open.apply(this);
     }
@@ -138,8 +141,16 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         replica.setLeaving(seat.leaving());
         replica.setRemoved(removed);
         replica.setPreferredLeader(seat.replicas().getFirst());
-        replica.setMayFound(mayFound);
+        isMapRecent = mayFound;
+        forbidSecondFounding();
         tellOfGone();
+        checkHistory();
+    }
+
+    /** A replica with no term has not passed the gate, and must not pass it empty if its kernel has begun before. */
+    private void forbidSecondFounding() {
+        replica.setMayFound(
+                isMapRecent && (replica.term() > 0 || !leaders.pasts().hasBegun(group)));
     }
 
     /** Returns false for a question, and for a link's packet while no kernel runs here. Those are owed the leader's name. */
@@ -203,6 +214,12 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     }
 
     public boolean overrideGate() {
+        boolean wasRefusing = history.override();
+        if (wasRefusing || HistoryCheck.isWait(problem)) {
+            LOG.warn("An operator let {} go on with the history that it has", Charter.show(group));
+            serveIfSound();
+            return true;
+        }
         boolean wasWaiting = replica.overrideGate();
         if (wasWaiting) {
             LOG.warn("An operator let {} go on without the replicas that do not answer", Charter.show(group));
@@ -217,7 +234,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
             client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is being merged into another");
         } else if (driver != null) {
             client.serve(driver);
-        } else if (!problem.isEmpty() && replica.leader() == self) {
+        } else if (!problem.isEmpty() && !HistoryCheck.isWait(problem) && replica.leader() == self) {
             client.refuse(FromNode.Cause.UNAVAILABLE, Charter.show(group) + " is not serving: " + problem);
         } else if (leader != ClusterMap.NOBODY || isClosed || replica.status().role() == ReplicaStatus.Role.FAILED) {
             client.redirect(leader);
@@ -233,6 +250,11 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
     /** Tells the keepers when a move is complete, for as long as the map still shows it under way. */
     public void tick() {
         capture.tick();
+        forbidSecondFounding();
+        if (replica.leader() != Replica.NOBODY) {
+            history.tick();
+        }
+        checkHistory();
         Charter charter = node.charter();
         Seat seat = charter.seat(group);
         if (seat != null && !seat.leaving().isEmpty() && leadership != null) {
@@ -248,7 +270,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 isServing(),
                 status.leader() != Replica.NOBODY,
                 status.term(),
-                Stream.of(problem, status.problem(), ahead.problem())
+                Stream.of(problem, problemOf(status), ahead.problem())
                         .filter(each -> !each.isEmpty())
                         .findFirst()
                         .orElse(""),
@@ -264,9 +286,17 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 driver == null ? null : driver.kernel().census());
     }
 
+    private String problemOf(ReplicaStatus status) {
+        boolean isEmptied = status.role() == ReplicaStatus.Role.WAITING
+                && status.term() == 0
+                && status.awaited().isEmpty()
+                && leaders.pasts().hasBegun(group);
+        return isEmptied ? "the kernel had begun, and has lost history: " + status.problem() : status.problem();
+    }
+
     public void timeBecameKnown() {
-        if (leadership != null && problem.equals(AWAITS_TIME)) {
-            lead(leadership);
+        if (problem.equals(AWAITS_TIME)) {
+            serveIfSound();
         }
     }
 
@@ -293,13 +323,29 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         }
         leadership = granted;
         term = replica.term();
+        history.elected(term, replica.status().commitIndex());
+        serveIfSound();
+        if (group != Charter.KEEPERS && !(isServing() && leaders.pasts().hasBegun(group))) {
+            leaders.checkIn();
+        }
+    }
+
+    private void serveIfSound() {
+        Leadership granted = leadership;
+        if (granted == null) {
+            return;
+        }
         problem = leaders.lostHistories().reason(group);
         try {
             if (group < node.charter().restoredKernels() && Restored.isBlank(granted.rows())) {
                 problem =
                         "its cluster is founded from a backup, and its replicas are empty. Stop their nodes, delete their data folders, and run `vatline restore` on each";
+            } else if (group != Charter.KEEPERS && problem.isEmpty()) {
+                problem = history.objection(granted, replica.status().commitIndex(), loop.steadyMillis());
             }
-            if (!problem.isEmpty()) {
+            if (HistoryCheck.isWait(problem)) {
+                LOG.debug("Not serving {} yet: {}", Charter.show(group), problem);
+            } else if (!problem.isEmpty()) {
                 LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
             } else if (group == Charter.KEEPERS) {
                 mapLeader = leaders.startMap(granted);
@@ -329,6 +375,19 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
                 "Starting {} again, since it has run calls that kernel {} may have lost",
                 Charter.show(group),
                 neighbour);
+        standAgain();
+    }
+
+    private void checkHistory() {
+        if (HistoryCheck.isWait(problem)) {
+            serveIfSound();
+        } else if (driver != null && history.isDoubtful(replica.status().commitIndex())) {
+            LOG.warn("Stopped {}: the map remembers commits that it lacks", Charter.show(group));
+            standAgain();
+        }
+    }
+
+    private void standAgain() {
         stopServing();
         Leadership spoiled = leadership;
         loop.execute(() -> {
@@ -348,6 +407,7 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
         }
         leadership = null;
         problem = "";
+        history.deposed();
         ahead.deposed();
         stopServing();
         placeWaitingClients();
@@ -385,16 +445,13 @@ public final class ReplicaHost implements Replica.Listener, KernelDriver.Outlet,
 
     private void recoverFrom(Throwable cause) {
         problem = String.valueOf(cause.getMessage());
-        if (cause instanceof LostHistoryException && replica.status().voters().equals(List.of(self))) {
-            problem = "its only replica has lost history, so its disk is old or empty (" + problem
-                    + "). Stop the node and restore its latest data folder";
-            LOG.error("Refusing to serve {}: {}", Charter.show(group), problem);
-            leaders.lostHistories().record(group, problem);
+        if (cause instanceof LostHistoryException) {
+            LOG.warn("Stopped {}: {}", Charter.show(group), problem);
+            history.contradicted(problem);
+            standAgain();
             return;
         }
-        if (cause instanceof LostHistoryException
-                || cause instanceof DamageException
-                || cause instanceof UncheckedIOException) {
+        if (cause instanceof DamageException || cause instanceof UncheckedIOException) {
             LOG.warn("Stopped {}: {}", Charter.show(group), problem);
         } else {
             LOG.error("Stopped {}, and will start it again from its last commit", Charter.show(group), cause);

@@ -2,6 +2,7 @@ package dev.vatline.node.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.vatline.log.Storage;
 import dev.vatline.node.access.Tokens;
 import dev.vatline.node.charter.Charter;
 import dev.vatline.node.charter.Founding;
@@ -10,7 +11,9 @@ import dev.vatline.node.charter.Placement;
 import dev.vatline.node.charter.Self;
 import dev.vatline.platform.Address;
 import dev.vatline.platform.Connection;
+import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.netty.NettyLoop;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Which connection node 1 sends on, when it and a peer have dialled each other at once. */
 class ChannelsTest {
@@ -41,6 +45,9 @@ class ChannelsTest {
         public void close() {}
     }
 
+    @TempDir
+    static Path folder;
+
     @AutoClose
     private final NettyLoop loop = NettyLoop.start("channels");
 
@@ -54,10 +61,14 @@ class ChannelsTest {
             Stream.of("a", "b", "c")
                     .map(name -> new Founding.Founder(name, "east", new Address(name, 1)))
                     .toList());
+    private final Self self = new Self("b", charter);
+    private final Incarnations incarnations =
+            new Incarnations(self, 1, new RestoreMarks(loop, new Storage(RealDisk.at(folder), null)));
     private final Channels channels = new Channels(
             loop,
             0,
-            new Self("b", charter),
+            self,
+            incarnations,
             (_, _, listener) -> {
                 diallers.add(listener);
                 return dialled;
@@ -89,7 +100,9 @@ class ChannelsTest {
     }
 
     private Line lineAfterCrossing(int peer, boolean isAnswered) {
-        var hello = new PeerMessage.Hello(PeerMessage.VERSION, 0, "test", "b", 1, 0, Lane.LINKS);
+        var hello = new PeerMessage.Hello(
+                PeerMessage.VERSION, 0, "test", "b", 1, 0, Lane.LINKS, new Incarnation(7, 0, List.of()), 0);
+        assertThat(incarnations.meet(peer, hello.sender(), 0)).isNull();
         CompletableFuture.supplyAsync(
                         () -> {
                             channels.warm(peer, Lane.LINKS);

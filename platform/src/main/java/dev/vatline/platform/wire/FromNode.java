@@ -28,9 +28,10 @@ public sealed interface FromNode {
      * Answers {@link ToNode.Hello}.
      *
      * @param node this node's number
+     * @param fingerprint differs between a cluster and one that is restored from its backup
      * @param map null unless it is newer than the client's
      */
-    record Welcome(int node, @Nullable ClusterMap map) implements FromNode {}
+    record Welcome(int node, long fingerprint, @Nullable ClusterMap map) implements FromNode {}
 
     /** A newer map. It can come at any time, and always comes before a {@link Redirect} that needs it. */
     record MapChanged(ClusterMap map) implements FromNode {}
@@ -64,7 +65,8 @@ public sealed interface FromNode {
         Encoder out = new Encoder();
         switch (this) {
             case Refused refused -> out.tag(0).text(refused.cause.name()).text(refused.message);
-            case Welcome welcome -> out.tag(1).number(welcome.node).optional(welcome.map, ClusterMap::write);
+            case Welcome welcome ->
+                out.tag(1).number(welcome.node).number(welcome.fingerprint).optional(welcome.map, ClusterMap::write);
             case Packet _ -> throw new AssertionError();
             case Pong(int idleSlowdown) -> out.tag(3).number(idleSlowdown);
             case Administered(long id, byte[] reply) -> out.tag(4).number(id).bytes(reply);
@@ -82,7 +84,7 @@ public sealed interface FromNode {
         }
         return Decoder.whole(packet, in -> switch (in.tag()) {
             case 0 -> new Refused(ClusterMap.constant(Cause.class, in), in.text());
-            case 1 -> new Welcome(in.count(), in.optional(ClusterMap::read));
+            case 1 -> new Welcome(in.count(), in.number(), in.optional(ClusterMap::read));
             case 3 -> new Pong(in.count());
             case 4 -> new Administered(in.number(), in.bytes());
             case 5 -> new MapChanged(ClusterMap.read(in));

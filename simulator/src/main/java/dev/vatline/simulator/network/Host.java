@@ -54,6 +54,11 @@ public final class Host implements Network {
         return name;
     }
 
+    /** The name in its certificate, if it is a node's. */
+    public String nodeName() {
+        return identity instanceof Peer.Node(String certified) ? certified : name;
+    }
+
     public String region() {
         return region;
     }
@@ -97,7 +102,7 @@ public final class Host implements Network {
     @Override
     public Connection dial(Address address, Precedence precedence, Loop loop, Connection.Listener listener) {
         dials++;
-        return Socket.connect(network, this, network.host(address.host()), precedence, loop, listener);
+        return Socket.connect(network, this, network.hostAt(address.host()), precedence, loop, listener);
     }
 
     /** The process has died. Its operating system closes its connections, and refuses new ones. */

@@ -36,6 +36,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final Delays delays;
     private final Predicate<byte[]> isExpendable;
+    private final Map<String, Host> readdressed = new HashMap<>();
     private final Map<String, Host> hosts = new HashMap<>();
     private final Map<Route, Long> routeDelayNanos = new HashMap<>();
     private final List<Barrier> barriers = new ArrayList<>();
@@ -72,6 +73,15 @@ public final class SimulatedNetwork {
             throw new IllegalArgumentException("there is no host named " + name);
         }
         return host;
+    }
+
+    /** Gives one host's address to another, as a change of a name in the DNS does. Open connections stay. */
+    public void readdress(Host from, Host to) {
+        readdressed.put(from.name(), to);
+    }
+
+    Host hostAt(String address) {
+        return readdressed.getOrDefault(address, host(address));
     }
 
     public void tap(Tap tap) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
+import dev.vatline.api.Durable;
+import dev.vatline.api.Promise;
+import dev.vatline.api.Remote;
 import dev.vatline.client.Client;
 import dev.vatline.log.LogTuning;
 import dev.vatline.node.access.Token;
@@ -35,6 +38,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a restored cluster has, and the backups and clusters that are refused. */
 class RestoreTest {
+    interface Ids extends Remote {
+        Promise<Long> next();
+    }
+
+    static final class Mint extends Durable<Void> implements Ids {
+        @Override
+        public Promise<Long> next() {
+            return Promise.of(uniqueId());
+        }
+    }
+
     private final World world = plan().start();
 
     @TempDir
@@ -104,9 +118,12 @@ class RestoreTest {
 
     @Test
     void aKernelThatWasNotRestoredDoesNotServeEmpty() {
-        World restored = plan().restoring(Backups.take(world, folder)).start();
+        Restore backup = Backups.take(world, folder);
+        World restored = plan().restoring(backup).start();
+        Charter founding = restored.node("east-0").charter();
 
-        restored.nodesIn("west").forEach(SimulatedNode::destroy);
+        restored.nodes().forEach(SimulatedNode::destroy);
+        restored.nodesIn("east").forEach(node -> backup.fill(node.disk().storage(), founding, node.name(), 1, _ -> {}));
         restored.heal();
         restored.run(Duration.ofSeconds(10));
 
@@ -114,6 +131,51 @@ class RestoreTest {
                 (AdminReply.Reports) restored.await(restored.operator("east").ask(new AdminRequest.Status())));
         assertThat(health.isServing()).isFalse();
         assertThat(health.problems()).anyMatch(problem -> problem.contains("run `vatline restore`"));
+    }
+
+    @Test
+    void aKernelThatIsAddedAfterARestoreGivesNoIdAgain() {
+        Restore backup = Backups.take(world, folder);
+        Plan later = plan().restoring(backup);
+
+        assertThat(List.of(
+                        firstIdOfANewKernel(world),
+                        firstIdOfANewKernel(
+                                later.startingAt(world.now().plusSeconds(60)).start()),
+                        firstIdOfANewKernel(
+                                later.startingAt(world.now().plusSeconds(120)).start())))
+                .extracting(id -> id >> 20)
+                .doesNotHaveDuplicates();
+    }
+
+    /** Both restores were given the same configuration, so only their folders' marks differ. */
+    @Test
+    void aFolderThatASecondRestoreMissedIsKeptOut() {
+        Client client = world.client("east");
+        client.await(client.create(
+                "ann", Account.class, Blueprint.of(Ledger.class, 5L).onKernel(0)));
+        Restore backup = Backups.take(world, folder);
+        World restored = plan().restoring(backup).start();
+        Client first = restored.client("east");
+        first.await(first.lookup("ann", Account.class).deposit(1000));
+        Charter founding = restored.node("east-0").charter();
+        restored.run(Duration.ofSeconds(5));
+
+        restored.losePower();
+        for (SimulatedNode node : restored.nodes()) {
+            if (!node.name().equals("east-2")) {
+                node.destroy();
+                backup.fill(node.disk().storage(), founding, node.name(), 42, _ -> {});
+            }
+        }
+        restored.heal();
+        restored.run(Duration.ofSeconds(20));
+        assertThat(restored.nodesIn("east")).allMatch(node -> node.drivers().isEmpty());
+
+        restored.node("east-2").destroy();
+        restored.heal();
+        Client second = restored.client("east");
+        assertThat(second.await(second.lookup("ann", Account.class).balance())).isEqualTo(5);
     }
 
     @Test
@@ -163,6 +225,17 @@ class RestoreTest {
                 ByteBuffer.wrap(whole).put(body).put(Tokens.sha256(body)).array());
 
         assertRefused("is in format 2, and this release reads format 1");
+    }
+
+    private static long firstIdOfANewKernel(World growing) {
+        growing.startNode("east-3", "east");
+        growing.await(growing.operator("east")
+                .ask(new AdminRequest.Amend(new Amendment.Add("east-3", "east", Host.addressOf("east-3")))));
+        growing.run(Duration.ofSeconds(30));
+        Client client = growing.client("east");
+        return client.await(
+                client.create("mint", Ids.class, Blueprint.of(Mint.class).onKernel(6))
+                        .next());
     }
 
     private void assertRefused(String cause) {

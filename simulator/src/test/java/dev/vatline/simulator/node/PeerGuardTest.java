@@ -3,6 +3,7 @@ package dev.vatline.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.vatline.node.load.LoadReport;
+import dev.vatline.node.peer.Incarnation;
 import dev.vatline.node.peer.Lane;
 import dev.vatline.node.peer.PeerMessage;
 import dev.vatline.node.peer.PeerMessage.Hello;
@@ -21,15 +22,36 @@ class PeerGuardTest {
     private final String cluster = world.node("east-0").charter().map().cluster();
     private final long fingerprint = world.node("east-0").charter().fingerprint();
 
+    private final Incarnation process =
+            new Incarnation(world.node("west-0").incarnation(), Incarnation.UNKNOWN, List.of());
+
     @Test
     void refusesANodeOfAnotherCluster() {
         assertRefused(
                 "west-0",
-                new Hello(PeerMessage.VERSION, fingerprint, "other", "east-0", 1, LOOP, Lane.LINKS),
+                new Hello(
+                        PeerMessage.VERSION,
+                        fingerprint,
+                        "other",
+                        "east-0",
+                        1,
+                        LOOP,
+                        Lane.LINKS,
+                        process,
+                        Incarnation.UNKNOWN),
                 "different clusters");
         assertRefused(
                 "west-0",
-                new Hello(PeerMessage.VERSION, fingerprint + 1, cluster, "east-0", 9, LOOP, Lane.LINKS),
+                new Hello(
+                        PeerMessage.VERSION,
+                        fingerprint + 1,
+                        cluster,
+                        "east-0",
+                        9,
+                        LOOP,
+                        Lane.LINKS,
+                        process,
+                        Incarnation.UNKNOWN),
                 "settings differ");
     }
 
@@ -37,11 +59,20 @@ class PeerGuardTest {
     void refusesAnotherVersionAStrangerAndAWrongAddress() {
         assertRefused(
                 "west-0",
-                new Hello(PeerMessage.VERSION - 1, fingerprint, cluster, "east-0", 1, LOOP, Lane.LINKS),
+                new Hello(
+                        PeerMessage.VERSION - 1,
+                        fingerprint,
+                        cluster,
+                        "east-0",
+                        1,
+                        LOOP,
+                        Lane.LINKS,
+                        process,
+                        Incarnation.UNKNOWN),
                 "versions differ");
         assertRefused("stranger", hello("east-0"), "not in the cluster's map");
         assertRefused("west-0", hello("east-1"), "is east-0, not east-1");
-        assertRefused("west-0", new PeerMessage.CheckIn(LoadReport.NONE, List.of()), "not a hello");
+        assertRefused("west-0", new PeerMessage.CheckIn(List.of(), new byte[0], false, LoadReport.NONE), "not a hello");
     }
 
     @Test
@@ -81,7 +112,8 @@ class PeerGuardTest {
     }
 
     private Hello hello(String to) {
-        return new Hello(PeerMessage.VERSION, fingerprint, cluster, to, 1, LOOP, Lane.LINKS);
+        return new Hello(
+                PeerMessage.VERSION, fingerprint, cluster, to, 1, LOOP, Lane.LINKS, process, Incarnation.UNKNOWN);
     }
 
     private void assertRefused(String name, PeerMessage first, String reason) {

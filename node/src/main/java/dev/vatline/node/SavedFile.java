@@ -1,0 +1,57 @@
+package dev.vatline.node;
+
+import dev.vatline.log.Storage;
+import dev.vatline.platform.Loop;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A small file that is written away from its loop, with the latest contents, until that succeeds. */
+public final class SavedFile {
+    private static final Logger LOG = LoggerFactory.getLogger(SavedFile.class);
+    private static final long RETRY_NANOS = 3_000_000_000L;
+
+    private final Loop loop;
+    private final Storage storage;
+    private final String name;
+    private byte @Nullable [] unsaved;
+    private boolean isSaving;
+
+    public SavedFile(Loop loop, Storage storage, String name) {
+        this.loop = loop;
+        this.storage = storage;
+        this.name = name;
+    }
+
+    /** Null if it is absent or damaged. Blocks. */
+    public byte @Nullable [] load() {
+        return storage.load(name);
+    }
+
+    /** Any thread may call this. */
+    public void save(byte[] contents) {
+        loop.execute(() -> {
+            unsaved = contents;
+            write();
+        });
+    }
+
+    private void write() {
+        byte[] contents = unsaved;
+        if (isSaving || contents == null) {
+            return;
+        }
+        isSaving = true;
+        unsaved = null;
+        loop.offload(() -> storage.save(name, contents), failure -> {
+            isSaving = false;
+            if (failure == null) {
+                write();
+            } else {
+                LOG.warn("Cannot save the file {}: {}", name, failure.getMessage());
+                unsaved = unsaved == null ? contents : unsaved;
+                loop.schedule(RETRY_NANOS, this::write);
+            }
+        });
+    }
+}

@@ -1,0 +1,92 @@
+package dev.vatline.node.map;
+
+import dev.vatline.log.Storage;
+import dev.vatline.node.SavedFile;
+import dev.vatline.node.peer.Progress;
+import dev.vatline.platform.Loop;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's side of the {@link KernelRecords}: what it has heard of them, and what its leaders have to add. It saves which
+ * kernels have begun, so that it can remind keepers that have lost their disks. Any loop may use it.
+ */
+public final class KernelPasts {
+    /** How long the first leaders of a process wait for the keepers, before they serve without their word. */
+    private static final long PATIENCE_MILLIS = 1_500;
+
+    private final SavedFile file;
+    private final AtomicLong firstAskedMillis = new AtomicLong(Long.MAX_VALUE);
+    private final Map<Integer, Progress> remembered = new ConcurrentHashMap<>();
+    private final Map<Integer, Progress> reports = new ConcurrentSkipListMap<>();
+    private volatile BitSet begun;
+    private volatile boolean isHeard;
+
+    /** Blocks. */
+    public KernelPasts(Loop loop, Storage storage) {
+        file = new SavedFile(loop, storage, "begun");
+        byte[] saved = file.load();
+        begun = saved == null ? new BitSet() : BitSet.valueOf(saved);
+    }
+
+    public boolean hasBegun(int kernel) {
+        return begun.get(kernel);
+    }
+
+    /** Whether the keepers have answered this process, with a majority behind them. */
+    public boolean isHeard() {
+        return isHeard;
+    }
+
+    /** Whether they have not, and may be about to. */
+    public boolean isAwaited(long nowMillis) {
+        return !isHeard && nowMillis - firstAskedMillis.accumulateAndGet(nowMillis, Math::min) < PATIENCE_MILLIS;
+    }
+
+    /** The last commit that the keepers are known to remember. */
+    public @Nullable Progress remembered(int kernel) {
+        return remembered.get(kernel);
+    }
+
+    /** Sets what each check-in says of a kernel that is led here. */
+    public void report(Progress progress) {
+        reports.put(progress.kernel(), progress);
+    }
+
+    public void withdraw(int kernel) {
+        reports.remove(kernel);
+    }
+
+    List<Progress> reports() {
+        return List.copyOf(reports.values());
+    }
+
+    byte[] begun() {
+        return begun.toByteArray();
+    }
+
+    /** Whether the next answer must wait for a commit of the keepers. */
+    boolean needsProof() {
+        return !isHeard || !reports.keySet().stream().allMatch(this::hasBegun);
+    }
+
+    /** Takes the keepers' answer, on the first loop. Returns whether a replica may have been waiting for it. */
+    boolean hear(boolean isProven, byte[] kernels, List<Progress> progress) {
+        progress.forEach(each -> remembered.put(each.kernel(), each));
+        BitSet all = BitSet.valueOf(kernels);
+        all.or(begun);
+        boolean hasMore = !all.equals(begun);
+        if (hasMore) {
+            begun = all;
+            file.save(all.toByteArray());
+        }
+        boolean isFirst = isProven && !isHeard;
+        isHeard |= isProven;
+        return hasMore || isFirst;
+    }
+}

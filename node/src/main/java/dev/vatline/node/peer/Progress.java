@@ -1,0 +1,27 @@
+package dev.vatline.node.peer;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
+
+/** How far a kernel's log had committed, as its leader in one term told the keepers. */
+public record Progress(int kernel, Kind kind, int term, long index) {
+    /** What the leader means by it. */
+    public enum Kind {
+        /** The kernel has begun, or is about to. Its log has not been compared with what the keepers remember. */
+        BEGUN,
+        COMMITTED,
+        /** An operator has given up any commits beyond these. */
+        OVERRIDDEN,
+        /** It has lost history, and refuses to serve. */
+        LOST
+    }
+
+    public void write(Encoder out) {
+        out.number(kernel).choice(kind).number(term).number(index);
+    }
+
+    public static Progress read(Decoder in) {
+        return new Progress(in.below(Names.MAX_KERNELS), in.choice(Kind.values()), in.count(), in.amount());
+    }
+}

@@ -1,0 +1,154 @@
+package dev.vatline.node.replica;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import dev.vatline.base.Rows;
+import dev.vatline.kernel.store.Restored;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.log.Leadership;
+import dev.vatline.node.map.KernelPasts;
+import dev.vatline.node.peer.Progress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a kernel from serving once it has lost commits. Two witnesses can show that: the keepers, who remember how far it had
+ * come, and a peer, who has had frames that it has forgotten.
+ *
+ * <p>A leader that has been replaced sees the same signs. So it stands again, and believes them only if it wins the very next
+ * term. It then puts the refusal in the kernel's own rows, where every later leader finds it. Otherwise the kernel could run
+ * on, past the point where anyone can tell.
+ */
+final class HistoryCheck {
+    private static final String AWAITS_MAP = "it waits for the map's leader to say how far it had come";
+    private static final byte[] REFUSAL_ROW = {Space.HEADER.code(), Byte.MAX_VALUE};
+
+    /** For how many ticks with a leader an override stands. That leader has told the keepers long before. */
+    private static final int OVERRIDE_TICKS = 60;
+
+    /** @param isSeenByPeer then the kernel's links are out of step, which no override can mend */
+    private record Loss(String evidence, boolean isSeenByPeer) {
+        String describe() {
+            return "it has lost history, so its disks are old or empty (" + evidence
+                    + "). Stop its nodes and restore their latest data folders. If there are none, "
+                    + (isSeenByPeer
+                            ? "restore a backup, or give it up with `vatline abandon`"
+                            : "an override goes on without what is lost");
+        }
+    }
+
+    private final int kernel;
+    private final KernelPasts pasts;
+    private @Nullable Loss suspected;
+    private int suspectedTerm;
+    private @Nullable Loss refusal;
+    private int term;
+    private long firstIndex;
+    private int overriddenTicks;
+
+    HistoryCheck(int kernel, KernelPasts pasts) {
+        this.kernel = kernel;
+        this.pasts = pasts;
+    }
+
+    static boolean isWait(String problem) {
+        return problem.equals(AWAITS_MAP);
+    }
+
+    /** A leadership has begun, and its first entry has committed. */
+    void elected(int newTerm, long commitIndex) {
+        term = newTerm;
+        firstIndex = commitIndex;
+    }
+
+    /** Why the kernel must not be opened now, or empty. Nothing else may have written to the rows. */
+    String objection(Leadership leadership, long commitIndex, long nowMillis) {
+        Rows rows = leadership.rows();
+        byte[] row = rows.get(REFUSAL_ROW);
+        Loss saved = row == null ? null : Decoder.whole(row, in -> new Loss(in.text(), in.flag()));
+        Loss loss = saved != null
+                ? saved
+                : term == suspectedTerm + 1 && suspected != null ? suspected : behindKeepers(commitIndex);
+        refusal = loss == null || (overriddenTicks > 0 && !loss.isSeenByPeer) ? null : loss;
+        suspected = null;
+        if (refusal != null && saved == null) {
+            rows.put(
+                    REFUSAL_ROW,
+                    new Encoder()
+                            .text(refusal.evidence)
+                            .flag(refusal.isSeenByPeer)
+                            .finish());
+            leadership.commit(() -> {});
+        } else if (refusal == null && saved != null) {
+            rows.delete(REFUSAL_ROW);
+            leadership.commit(() -> {});
+        }
+        report(commitIndex);
+        if (refusal != null) {
+            return refusal.describe();
+        }
+        // Nothing is confirmed before the keepers know that there is something to lose.
+        boolean isUnrecorded = !pasts.hasBegun(kernel) && Restored.isBlank(rows);
+        return overriddenTicks == 0 && (isUnrecorded || pasts.isAwaited(nowMillis)) ? AWAITS_MAP : "";
+    }
+
+    /** Compares a kernel that is serving with the keepers' word. If this returns true, it must stop and stand again. */
+    boolean isDoubtful(long commitIndex) {
+        Loss loss = overriddenTicks > 0 ? null : behindKeepers(commitIndex);
+        if (loss == null) {
+            report(commitIndex);
+        } else {
+            suspect(loss);
+        }
+        return loss != null;
+    }
+
+    /** A peer remembers more than the kernel, which must now stand again. */
+    void contradicted(String evidence) {
+        suspect(new Loss(evidence, true));
+    }
+
+    /** An operator accepts the loss of commits. Returns whether that ends a refusal. */
+    boolean override() {
+        overriddenTicks = OVERRIDE_TICKS;
+        return refusal != null && !refusal.isSeenByPeer;
+    }
+
+    /** Once a second, while the group has a leader. */
+    void tick() {
+        overriddenTicks = Math.max(0, overriddenTicks - 1);
+    }
+
+    void deposed() {
+        refusal = null;
+        pasts.withdraw(kernel);
+    }
+
+    private void suspect(Loss loss) {
+        suspected = loss;
+        suspectedTerm = term;
+    }
+
+    private @Nullable Loss behindKeepers(long commitIndex) {
+        Progress known = pasts.remembered(kernel);
+        if (known == null
+                || (known.term() == term
+                        ? known.index() <= commitIndex
+                        : known.term() < term && known.index() < firstIndex)) {
+            return null;
+        }
+        return new Loss(
+                "the map remembers entry %d in term %d, and term %d began at entry %d"
+                        .formatted(known.index(), known.term(), term, firstIndex),
+                false);
+    }
+
+    private void report(long commitIndex) {
+        Progress.Kind kind = pasts.isHeard() ? Progress.Kind.COMMITTED : Progress.Kind.BEGUN;
+        if (refusal != null) {
+            kind = Progress.Kind.LOST;
+        } else if (overriddenTicks > 0) {
+            kind = Progress.Kind.OVERRIDDEN;
+        }
+        pasts.report(new Progress(kernel, kind, term, commitIndex));
+    }
+}

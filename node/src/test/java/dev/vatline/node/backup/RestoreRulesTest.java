@@ -1,0 +1,75 @@
+package dev.vatline.node.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.node.access.Tokens;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.charter.Founding;
+import dev.vatline.node.charter.Layout;
+import dev.vatline.node.charter.Origin;
+import dev.vatline.node.charter.Placement;
+import dev.vatline.platform.Address;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The configurations that a backup may be restored with. */
+class RestoreRulesTest {
+    private static final String CURRENT = Tokens.digest("current");
+    private static final String OTHER = Tokens.digest("revoked, or new");
+
+    private final Manifest manifest =
+            new Manifest(5, Instant.EPOCH, charter(Placement.SPREAD, CURRENT, null), List.of());
+    private final Origin origin = manifest.origin().inAttempt(1);
+
+    @Test
+    void aTokenThatTheBackupLacksIsTakenOnlyIfItWasMadeForThisRestore() {
+        assertThatThrownBy(() -> check(Placement.SPREAD, OTHER, origin, false))
+                .hasMessageContaining("may have been revoked");
+        assertThatThrownBy(() -> check(Placement.SPREAD, OTHER, origin.withNewToken(CURRENT), false))
+                .hasMessageContaining("may have been revoked");
+
+        check(Placement.SPREAD, OTHER, origin.withNewToken(OTHER), false);
+        check(Placement.SPREAD, CURRENT, origin, false);
+    }
+
+    @Test
+    void aSpreadPlacementIsGivenUpOnlyOnRequest() {
+        assertThatThrownBy(() -> check(Placement.REGION, CURRENT, origin, false))
+                .hasMessageContaining("--allow-region-placement");
+
+        check(Placement.REGION, CURRENT, origin, true);
+    }
+
+    @Test
+    void eachAttemptFoundsAnotherCluster() {
+        Origin second = origin.inAttempt(-2);
+
+        assertThat(Origin.parse(second.text())).isEqualTo(second);
+        assertThat(charter(Placement.SPREAD, CURRENT, second).identity())
+                .isNotEqualTo(charter(Placement.SPREAD, CURRENT, origin).identity());
+    }
+
+    @Test
+    void theLineOfAnEarlierReleaseKeepsItsClusterButRestoresNoOther() {
+        Origin old = Origin.parse("0000000000000005 9 a*3 b*3 c*3");
+
+        assertThat(old).isEqualTo(manifest.origin());
+        assertThatThrownBy(() -> check(Placement.SPREAD, CURRENT, old, false))
+                .hasMessageContaining("is not for this backup");
+    }
+
+    private void check(Placement placement, String digest, Origin from, boolean allowsRegion) {
+        new RestoreRules(manifest, allowsRegion).check("n0", charter(placement, digest, from), from);
+    }
+
+    private static Charter charter(Placement placement, String digest, Origin from) {
+        List<Founding.Founder> founders = IntStream.range(0, 9)
+                .mapToObj(i ->
+                        new Founding.Founder("n" + i, List.of("a", "b", "c").get(i / 3), new Address("n" + i, 1)))
+                .toList();
+        return Founding.charter("test", new Layout(3, placement, 1), digest, founders, from);
+    }
+}

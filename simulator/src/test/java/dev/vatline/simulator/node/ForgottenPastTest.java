@@ -1,0 +1,220 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.vatline.client.Client;
+import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.backup.BackupException;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.backup.Backups;
+import dev.vatline.simulator.machine.SimulatedDisk.Image;
+import dev.vatline.simulator.network.Host;
+import dev.vatline.simulator.node.Traffic.Tally;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A kernel whose disks are empty or old is not taken for what it once was, even if no other kernel could tell. */
+class ForgottenPastTest {
+    private static final int KERNEL = 3;
+    private static final Duration A_WHILE = Duration.ofSeconds(15);
+
+    /** It is listed by that same kernel, which therefore has no link. */
+    private static final String NAME = "escrow";
+
+    @TempDir
+    Path folder;
+
+    private World world;
+    private int clients;
+
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void emptyFoldersServeNothingAndTheRealOnesCanBePutBack(int replicas) {
+        start(replicas);
+        Map<SimulatedNode, Image> real = saveDisks(world.nodesIn("west"));
+        wipe(world.nodesIn("west"));
+
+        assertNeverServes(KERNEL);
+        assertThat(problems()).anyMatch(problem -> problem.contains("it is empty"));
+        assertThatThrownBy(() -> Backups.take(world, folder)).isInstanceOf(BackupException.class);
+
+        real.forEach((node, disk) -> putBack(Map.of(node, disk)));
+        assertThat(count(2)).isEqualTo(2);
+    }
+
+    @Test
+    void nothingIsConfirmedBeforeTheKeepersKnowThatTheKernelHasBegun() {
+        world = World.plan().replicas(1).start();
+        world.startNode("west-3", "west");
+        new Operator(world, "east").amend(new Amendment.Add("west-3", "west", Host.addressOf("west-3")));
+        world.runUntil(() -> serves(9));
+
+        wipe(List.of(world.leaderOf(9)));
+        assertNeverServes(9);
+    }
+
+    @Test
+    void theOnlyKeeperIsRemindedOfItsOwnKernelByTheOtherNodes() {
+        start(1);
+        world.run(Duration.ofSeconds(4));
+        wipe(List.of(world.node("east-0")));
+
+        assertNeverServes(0);
+    }
+
+    @Test
+    @ExpectedToFail("nothing outside their folders tells nodes that their cluster has begun")
+    void aClusterThatLosesEveryDiskIsNotFoundedAgain() {
+        start(3);
+        wipe(world.nodes());
+
+        assertNeverServes(KERNEL);
+    }
+
+    @ParameterizedTest(name = "{0} replicas")
+    @ValueSource(ints = {3, 1})
+    void oldFoldersServeNothingUntilTheLatestArePutBack(int replicas) {
+        Map<SimulatedNode, Image> latest = goBackInTime(replicas);
+
+        assertNeverServes(KERNEL);
+        assertThat(problems()).anyMatch(problem -> problem.contains("has lost history"));
+        assertThatThrownBy(() -> Backups.take(world, folder)).isInstanceOf(BackupException.class);
+
+        putBack(latest);
+        assertThat(count(3)).isEqualTo(3);
+    }
+
+    @Test
+    void anOverrideGoesOnFromOldFoldersForGood() {
+        goBackInTime(3);
+        world.run(A_WHILE);
+
+        assertThat(new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL)))
+                .isEqualTo(new AdminReply.Done());
+        assertThat(count(2)).isEqualTo(2);
+        world.run(Duration.ofSeconds(70));
+        putBack(saveDisks(world.nodesIn("west")));
+        assertThat(count(3)).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail("the keepers hear of a kernel's commits only every three seconds")
+    void aFolderThatIsOnlyMomentsOldServesNothing() {
+        start(1);
+        Map<SimulatedNode, Image> old = saveDisks(List.of(world.leaderOf(KERNEL)));
+        count(2);
+        old.forEach(SimulatedNode::restoreDisk);
+        world.heal();
+
+        assertNeverServes(KERNEL);
+    }
+
+    @Test
+    void aKernelThatAPeerContradictsStaysDownAndCanBeAbandoned() {
+        loseACallThatAPeerSaw();
+        Operator operator = new Operator(world, "east");
+
+        assertNeverServes(KERNEL);
+        assertThat(problems()).anyMatch(problem -> problem.contains("vatline abandon"));
+        assertThat(operator.ask(new AdminRequest.OverrideGate(KERNEL))).isInstanceOf(AdminReply.Refused.class);
+        operator.amend(new Amendment.Abandon(List.of(KERNEL), ""));
+        assertThat(operator.status().map().isAbandoned(KERNEL)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a link whose ends disagree cannot be set right, so the kernel can only be abandoned")
+    void aKernelThatAPeerContradictsGoesOnAfterAnOverride() {
+        loseACallThatAPeerSaw();
+        new Operator(world, "east").ask(new AdminRequest.OverrideGate(KERNEL));
+        world.run(A_WHILE);
+
+        assertThat(serves(KERNEL)).isTrue();
+    }
+
+    private void start(int replicas) {
+        world = World.plan().replicas(replicas).start();
+        Client client = clientOn(KERNEL);
+        client.await(Traffic.create(client, NAME, KERNEL).count(1));
+        client.close();
+        world.settle();
+    }
+
+    /** Returns the disks that have the second call. */
+    private Map<SimulatedNode, Image> goBackInTime(int replicas) {
+        start(replicas);
+        Map<SimulatedNode, Image> old = saveDisks(world.nodesIn("west"));
+        count(2);
+        world.run(Duration.ofSeconds(5));
+        Map<SimulatedNode, Image> latest = saveDisks(world.nodesIn("west"));
+        old.forEach(SimulatedNode::restoreDisk);
+        world.heal();
+        return latest;
+    }
+
+    private void loseACallThatAPeerSaw() {
+        start(3);
+        Client client = clientOn(0);
+        Tally tally = client.await(client.lookup(NAME, Tally.class));
+        world.settle();
+        Map<SimulatedNode, Image> old = saveDisks(world.nodesIn("west"));
+        client.await(tally.count(2));
+        old.forEach(SimulatedNode::restoreDisk);
+        world.heal();
+        var _ = tally.count(3);
+        world.run(A_WHILE);
+    }
+
+    private long count(long number) {
+        try (Client client = clientOn(KERNEL)) {
+            return client.await(client.lookup(NAME, Tally.class).count(number));
+        }
+    }
+
+    private Client clientOn(int kernel) {
+        return world.clientProcess("caller-" + clients++, "west", options -> options.onKernel(kernel))
+                .client();
+    }
+
+    private List<String> problems() {
+        return new Operator(world, "east").health().problems();
+    }
+
+    private void assertNeverServes(int kernel) {
+        assertThat(world.runUntil(() -> serves(kernel), A_WHILE))
+                .as("kernel %d serves", kernel)
+                .isFalse();
+    }
+
+    private boolean serves(int kernel) {
+        return world.nodes().stream().flatMap(node -> node.drivers().stream()).anyMatch(each -> each.id() == kernel);
+    }
+
+    private void putBack(Map<SimulatedNode, Image> disks) {
+        disks.forEach(SimulatedNode::restoreDisk);
+        world.heal();
+        world.run(A_WHILE);
+    }
+
+    private static void wipe(List<SimulatedNode> nodes) {
+        nodes.forEach(SimulatedNode::destroy);
+        nodes.forEach(SimulatedNode::restart);
+    }
+
+    private static Map<SimulatedNode, Image> saveDisks(List<SimulatedNode> nodes) {
+        Map<SimulatedNode, Image> disks = new LinkedHashMap<>();
+        nodes.forEach(node -> disks.put(node, node.saveDisk()));
+        return disks;
+    }
+}
