@@ -38,11 +38,17 @@ async function time(name, callers) {
 }
 
 /** @param {Record<string, string>} headers */
-function post(headers) {
+function post(headers, path = "call") {
   return new Promise((resolve, reject) => {
     const options = { method: "POST", agent, headers: { authorization: `Bearer ${token}`, ...headers } };
-    request(`${webs[0]}/call`, options, (response) =>
-      response.resume().on("end", response.statusCode === 200 ? () => resolve(null) : reject),
+    request(`${webs[0]}/${path}`, options, (response) =>
+      response.resume().on("end", () => {
+        if (response.statusCode === 307) {
+          resolve(post(headers, response.headers.location));
+        } else {
+          (response.statusCode === 200 ? resolve : reject)(null);
+        }
+      }),
     ).end(JSON.stringify({ vat: "play-0", method: "sum", arguments: [1, 2] }));
   });
 }

@@ -15,12 +15,20 @@ import org.jspecify.annotations.Nullable;
 public final class Decoder {
     private static final long[] NO_NAMES = {};
 
+    /** About what an item of a list takes in memory, apart from its arrays. */
+    private static final int ITEM_BYTES = 64;
+
+    /** A byte that is not UTF-8 becomes a character of two bytes, which is written as three. */
+    private static final int TEXT_GROWTH = 3;
+
     private final byte[] buffer;
     private final int end;
     private int offset;
     private @Nullable LongFunction<byte[]> keeper;
     private @Nullable Function<Decoder, LargeArray> largeKeeper;
     private @Nullable LongFunction<LargeArray> laterKeeper;
+
+    private long allowedBytes = Long.MAX_VALUE;
 
     public Decoder(byte[] buffer) {
         this(buffer, 0, buffer.length);
@@ -61,6 +69,12 @@ public final class Decoder {
     /** Lets {@link #large} return an array that was {@linkplain Encoder#settingAside set aside} whole, without reading it. */
     public Decoder fetchingLater(LongFunction<LargeArray> keeper) {
         laterKeeper = keeper;
+        return this;
+    }
+
+    /** Bounds the memory of all that it reads from here on, for input that anyone can send. More is malformed. */
+    public Decoder spendingAtMost(long memoryBytes) {
+        allowedBytes = memoryBytes;
         return this;
     }
 
@@ -117,6 +131,7 @@ public final class Decoder {
 
     public long[] names() {
         int length = length();
+        spend((long) Long.BYTES * length);
         long[] names = length == 0 ? NO_NAMES : new long[length];
         for (int i = 0; i < length; i++) {
             names[i] = name();
@@ -133,6 +148,7 @@ public final class Decoder {
             return keeper.apply(announced - Encoder.SET_ASIDE);
         }
         int length = within(announced);
+        spend(length);
         offset += length;
         return Arrays.copyOfRange(buffer, offset - length, offset);
     }
@@ -166,11 +182,17 @@ public final class Decoder {
     }
 
     public String text() {
-        return new String(bytes(), StandardCharsets.UTF_8);
+        // One that was sent in parts is read whole, so it is counted first.
+        LargeArray large = large();
+        spend(large == null ? 0 : (long) large.sizeBytes() * TEXT_GROWTH);
+        byte[] bytes = large == null ? bytes() : large.whole();
+        spend(large == null ? (long) bytes.length * TEXT_GROWTH : 0);
+        return new String(bytes, StandardCharsets.UTF_8);
     }
 
     public <T> List<T> list(Function<Decoder, T> reader) {
         int length = length();
+        spend((long) ITEM_BYTES * length);
         if (length <= 1) {
             return length == 0 ? List.of() : List.of(reader.apply(this));
         }
@@ -192,6 +214,13 @@ public final class Decoder {
     /** The error for a tag that names nothing. */
     public static MalformedException unknown(String what, int tag) {
         return new MalformedException("unknown kind of " + what + ": " + tag);
+    }
+
+    private void spend(long bytes) {
+        allowedBytes -= bytes;
+        if (allowedBytes < 0) {
+            throw new MalformedException("the message would take more memory than this node's heap allows");
+        }
     }
 
     private int length() {

@@ -7,6 +7,7 @@ import dev.vatline.api.Blueprint;
 import dev.vatline.api.Failure;
 import dev.vatline.api.Promise;
 import dev.vatline.api.Remote;
+import dev.vatline.api.Resolver;
 import dev.vatline.bench.calls.Counter;
 import dev.vatline.client.Client;
 import dev.vatline.client.ClientOptions;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -164,6 +166,37 @@ class ClientIT {
                 .withPatience(Duration.ofDays(1));
 
         assertThatThrownBy(() -> Client.connect(wrong)).hasMessageContaining("not from this cluster's authority");
+    }
+
+    @Test
+    void callbacksThatWaitForRoomOrForASaveStayInOrder() {
+        try (Client narrow = Client.connect(cluster.clientOptions("eu").withUnsavedBytes(1))) {
+            Counter paced = narrow.create("paced", Counter.class, Blueprint.of(Counter.Saved.class));
+            List<Integer> steps = new CopyOnWriteArrayList<>();
+            List<CompletableFuture<Void>> callbacks = new ArrayList<>();
+            List<Resolver<Long>> resolvers = new ArrayList<>();
+            for (int index = 0; index < 20; index++) {
+                int number = index;
+                var trigger = narrow.<Long>newPromise();
+                resolvers.add(trigger.resolver());
+                callbacks.add(narrow.future(trigger.promise()).thenRun(() -> {
+                    steps.add(2 * number);
+                    var _ = paced.increment(PAYLOAD);
+                    var _ = paced.increment(PAYLOAD);
+                    narrow.awaitSaved();
+                    narrow.await(narrow.room(paced));
+                    steps.add(2 * number + 1);
+                }));
+            }
+            resolvers.forEach(resolver -> resolver.resolve(0L));
+            // A thread that joins a future may help to run its callbacks.
+            var done = new Semaphore(0);
+            var _ = CompletableFuture.allOf(callbacks.toArray(CompletableFuture[]::new))
+                    .whenComplete((_, _) -> done.release());
+            done.acquireUninterruptibly();
+
+            assertThat(steps).isEqualTo(IntStream.range(0, 40).boxed().toList());
+        }
     }
 
     private static long objects() {

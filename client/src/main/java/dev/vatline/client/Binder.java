@@ -25,13 +25,21 @@ final class Binder {
     private final Leases leases;
     private final UnsavedRequests outbox;
     private final WorkQueue intake;
+    private final RefusedRequests refusals;
 
     /** The handles of the current draft that the kernel does not have. */
     private final Set<Held> missing = new LinkedHashSet<>();
 
     private int unansweredProbes;
 
-    Binder(Holdings holdings, ExportedObjects exports, Leases leases, UnsavedRequests outbox, WorkQueue intake) {
+    Binder(
+            Holdings holdings,
+            ExportedObjects exports,
+            Leases leases,
+            UnsavedRequests outbox,
+            WorkQueue intake,
+            RefusedRequests refusals) {
+        this.refusals = refusals;
         this.holdings = holdings;
         this.exports = exports;
         this.leases = leases;
@@ -256,9 +264,7 @@ final class Binder {
     }
 
     private void refuse(Draft draft, Outcome.Failure failure) {
-        if (draft.caller.refusal == null) {
-            draft.caller.refusal = failure;
-        }
+        refusals.add(draft, failure);
 
         for (Draft.Step step : draft.steps) {
             if (step instanceof Draft.Call call && call.result() != null) {

@@ -25,6 +25,9 @@ final class Caller {
     /** The first of its requests to be refused since it last asked whether they were saved. The loop owns this. */
     Outcome.@Nullable Failure refusal;
 
+    /** Whether one of those had no result to fail. */
+    boolean hasLostSend;
+
     private Map<Long, Held> mentioned = new HashMap<>();
 
     /** Keeps a handle reachable until the value that is being written is in a request. */

@@ -65,7 +65,7 @@ public final class Client implements Directory, AutoCloseable {
         Client client = new Client(options, RealThreads.environment(options));
         client.lifecycle.limitStart();
         try {
-            client.waits.block(client.session.ready);
+            client.waits.stall(client.session.ready);
         } catch (Failure failure) {
             client.abort();
             throw failure;
@@ -155,7 +155,7 @@ public final class Client implements Directory, AutoCloseable {
 
     /** Waits for {@link #saved}. */
     public void awaitSaved() {
-        waits.block(waits.whenSaved());
+        waits.stall(waits.whenSaved());
     }
 
     /**
@@ -254,13 +254,13 @@ public final class Client implements Directory, AutoCloseable {
 
     /** The kernel that has this client's session. */
     public int kernel() {
-        waits.block(session.ready);
+        waits.stall(session.ready);
         return session.route.kernel();
     }
 
     /** The cluster's nodes and kernels, as this client last heard. */
     public ClusterMap clusterMap() {
-        waits.block(session.ready);
+        waits.stall(session.ready);
         return session.route.map();
     }
 
@@ -275,7 +275,8 @@ public final class Client implements Directory, AutoCloseable {
     /**
      * Waits until everything sent is saved, and then releases all that this client holds. It does not wait for results.
      *
-     * @throws Failure if some sends are not known to be saved within its {@linkplain ClientOptions#patience patience}
+     * @throws Failure the first time, if a send is not known to be saved: its {@linkplain ClientOptions#patience patience}
+     *     ran out, the session ended first, or a send with no result was refused and {@link #saved} has not said so
      */
     @Override
     public void close() {

@@ -155,7 +155,7 @@ final class ClientScope implements Scope {
     void pace() {
         CompletableFuture<Void> room = intake.room();
         if (room != null && threads.mayPace()) {
-            threads.block(room);
+            threads.stall(room);
         }
     }
 

@@ -71,6 +71,18 @@ final class Draft implements Work {
         return false;
     }
 
+    /** Whether it calls or resolves something, and the program keeps no result that would show its refusal. */
+    boolean isOneWay() {
+        boolean sends = false;
+        for (Step step : steps) {
+            if (step instanceof Call call && call.result != null && !call.result.isUnkept()) {
+                return false;
+            }
+            sends |= step instanceof Call || step instanceof Resolve;
+        }
+        return sends;
+    }
+
     long sizeBytes() {
         long bytes = 0;
         for (Step step : steps) {

@@ -20,8 +20,11 @@ record Environment(Loop loop, Dialer dialer, RandomGenerator random, Threads thr
         /** Runs the calls on exported objects, one at a time and in order. */
         Executor objects();
 
-        /** Returns once {@code done} has completed, normally or not. */
+        /** Returns once {@code done} has completed, normally or not. A callback that waits so lets later ones go ahead. */
         void block(CompletableFuture<?> done);
+
+        /** As {@link #block}, but later callbacks wait too. This is for overload, which must not reorder what they send. */
+        void stall(CompletableFuture<?> done);
 
         /** Whether the current caller can be made to wait for room to send. */
         boolean mayPace();

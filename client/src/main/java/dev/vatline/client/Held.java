@@ -70,6 +70,9 @@ final class Held implements NameHandle {
     /** Whether it is a promise or a resolver that the program made itself. */
     boolean isOwn;
 
+    /** Whether it is a promise of room to send. */
+    boolean isRoom;
+
     /** The handles for the references of its outcome, in their order. Set before the outcome. */
     List<Held> inside = List.of();
 

@@ -37,6 +37,7 @@ final class Incarnation implements Line.Owner {
     final Line line;
     final Deliveries deliveries;
     final ClientScope scope;
+    final RefusedRequests refusals = new RefusedRequests();
 
     private final Environment environment;
     private final ClientOptions options;
@@ -71,7 +72,7 @@ final class Incarnation implements Line.Owner {
         WorkQueue intake = new WorkQueue(options.unsavedBytes(), () -> onLoop(this::pump));
         scope = new ClientScope(intake, environment.threads(), environment.random());
         deliveries = new Deliveries(scope, environment.threads().objects());
-        binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake);
+        binder = new Binder(scope.holdings, scope.exports, leases, outbox, intake, refusals);
         ticker = new Ticker(environment.loop(), () -> guard(this::tick));
         inbox = new Inbox(
                 scope.holdings, scope.exports, deliveries, previews, new IgnoredFailures(environment, ticker::wake));
@@ -129,7 +130,7 @@ final class Incarnation implements Line.Owner {
         var _ = deliveries.stop();
         scope.intake.close(reason);
         unbound.addAll(scope.intake.take());
-        lostWork |= scope.intake.hasUnsaved();
+        lostWork |= scope.intake.unsavedBytes() > 0;
         scope.holdings.breakAll(reason);
         outbox.end(reason);
         for (Work work : unbound) {
@@ -337,9 +338,9 @@ final class Incarnation implements Line.Owner {
         return true;
     }
 
-    private static void pass(Work.Barrier barrier, Outcome.@Nullable Failure end) {
-        Outcome.Failure failure = end == null ? barrier.caller().refusal : end;
-        barrier.caller().refusal = null;
+    private void pass(Work.Barrier barrier, Outcome.@Nullable Failure end) {
+        Outcome.Failure refusal = refusals.take(barrier.caller());
+        Outcome.Failure failure = end == null ? refusal : end;
         if (failure == null) {
             barrier.saved().complete(null);
         } else {

@@ -9,6 +9,7 @@ import dev.vatline.values.directory.HostDirectory;
 import dev.vatline.wire.Outcome;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,9 @@ final class Lifecycle {
 
     /** Completes when both sessions have ended. */
     private final CompletableFuture<Void> gone = new CompletableFuture<>();
+
+    /** Whether the program has closed or aborted it, and so knows what may be lost. */
+    private final AtomicBoolean isClosed = new AtomicBoolean();
 
     Lifecycle(ClientOptions options, Environment environment, Incarnation session) {
         this.options = options;
@@ -70,9 +74,11 @@ final class Lifecycle {
         session.onLoop(this::giveUpLater);
         var _ = (fromExportedMethod ? CompletableFuture.completedFuture(null) : running)
                 .thenRun(() -> session.onLoop(session::leave));
-        boolean endedBefore = session.ended.isDone();
         environment.threads().block(gone);
-        if (!endedBefore && session.lostWork()) {
+        if (isClosed.getAndSet(true)) {
+            return;
+        }
+        if (session.lostWork()) {
             Outcome.Failure reason = session.ended.join();
             throw Outcomes.toFailure(ClientFailures.unknown(
                     "NotSaved",
@@ -80,9 +86,15 @@ final class Lifecycle {
                             ? "some sends were still not saved after " + patience() + "; " + session.line.trouble()
                             : "some sends may not have been saved: " + reason.message()));
         }
+        Outcome.Failure refusal = session.refusals.untold();
+        if (refusal != null) {
+            throw Outcomes.toFailure(
+                    ClientFailures.unknown("NotSaved", "a send with no result was refused: " + refusal.message()));
+        }
     }
 
     void abort() {
+        isClosed.set(true);
         var _ = session.deliveries.stop();
         session.scope.intake.close(ClientFailures.CLOSED);
         session.onLoop(this::giveUp);

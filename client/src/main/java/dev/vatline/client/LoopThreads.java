@@ -40,6 +40,11 @@ final class LoopThreads implements Environment.Threads {
     }
 
     @Override
+    public void stall(CompletableFuture<?> done) {
+        block(done);
+    }
+
+    @Override
     public boolean mayPace() {
         return callbacksRunning == 0;
     }

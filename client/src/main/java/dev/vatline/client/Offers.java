@@ -35,7 +35,7 @@ final class Offers {
         if (References.handleOf(object) != null) {
             throw new IllegalArgumentException("publish takes an object of this process, not a reference");
         }
-        waits.block(session.ready);
+        waits.stall(session.ready);
         ExportedObject export = scope.exports.publish(label, target(type, object));
         Held held = export.handleOrNew(scope.holdings);
         if (!export.isInherited()) {
@@ -86,6 +86,7 @@ final class Offers {
         }
         Held promise = scope.holdings.make(Names.Kind.PROMISE);
         promise.shared = false;
+        promise.isRoom = true;
         Caller caller = scope.caller();
         scope.submit(new Draft(caller).add(new Draft.AwaitRoom(scope.usable(handle, caller), promise)));
         return References.promise(promise, Void.class);

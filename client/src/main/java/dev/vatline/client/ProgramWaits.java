@@ -30,7 +30,7 @@ final class ProgramWaits {
         refuseInBlock("await");
         CompletableFuture<Void> settled = whenSettled(promise);
         if (timeout == null || settled.isDone()) {
-            block(settled);
+            waitFor(promise, settled);
             return promise.get();
         }
         CompletableFuture<Void> either = settled.copy();
@@ -38,7 +38,7 @@ final class ProgramWaits {
             var timer = environment.loop().schedule(nanos(timeout), () -> either.complete(null));
             var _ = either.thenRun(() -> session.onLoop(timer::cancel));
         });
-        block(either);
+        waitFor(promise, either);
         if (!promise.isSettled()) {
             throw Outcomes.toFailure(
                     ClientFailures.unknown("Timeout", "no answer after " + timeout.toMillis() + " ms for " + promise));
@@ -63,7 +63,7 @@ final class ProgramWaits {
         CompletableFuture<T> outer = new CompletableFuture<>();
         Runnable complete = () -> {
             try {
-                block(inner);
+                stall(inner);
                 outer.complete(value.get());
             } catch (RuntimeException error) {
                 outer.completeExceptionally(error);
@@ -78,9 +78,9 @@ final class ProgramWaits {
         return outer;
     }
 
-    /** Waits for a future of the client's own, and throws its failure. */
-    void block(CompletableFuture<?> inner) {
-        environment.threads().block(inner);
+    /** Waits for a future of the client's own, which no callback can help to complete, and throws its failure. */
+    void stall(CompletableFuture<?> inner) {
+        environment.threads().stall(inner);
         try {
             inner.join();
         } catch (CompletionException error) {
@@ -96,6 +96,14 @@ final class ProgramWaits {
     void refuseInBlock(String what) {
         if (session.scope.caller().block != null) {
             throw new IllegalStateException(what + " cannot be used in a block of calls, which is sent when it ends");
+        }
+    }
+
+    private void waitFor(Promise<?> promise, CompletableFuture<Void> done) {
+        if (References.handleOf(promise) instanceof Held held && held.isRoom) {
+            environment.threads().stall(done);
+        } else {
+            environment.threads().block(done);
         }
     }
 

@@ -10,19 +10,17 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ForkJoinPool;
 
 /** The threads of a client in a real process. None of the program's code runs on its loop. */
 final class RealThreads implements Environment.Threads {
     private final NettyLoop loop;
 
-    /** One thread, so futures complete in order. It gets a stand-in while a callback waits for another future. */
-    private final ForkJoinPool callbacks =
-            new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    private final Executor callbacks = new CallbackThread();
 
     private final ExecutorService objects = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("vatline-client-objects").daemon().factory());
@@ -48,7 +46,6 @@ final class RealThreads implements Environment.Threads {
         return new Environment(loop, dialer, new SecureRandom(), new RealThreads(loop));
     }
 
-    /** The pool is never shut down, because a future can be asked for after the end. Its thread ends when idle. */
     @Override
     public Executor callbacks() {
         return callbacks;
@@ -66,10 +63,28 @@ final class RealThreads implements Environment.Threads {
         } catch (ExecutionException _) {
             // The caller reads the failure from the future.
         } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            throw Outcomes.toFailure(
-                    ClientFailures.unknown("Interrupted", "the thread was interrupted while it waited"));
+            throw interrupted();
         }
+    }
+
+    /** A pool starts a stand-in for a thread that waits for a future, and not for one that waits for a latch. */
+    @Override
+    public void stall(CompletableFuture<?> done) {
+        if (done.isDone()) {
+            return;
+        }
+        var latch = new CountDownLatch(1);
+        var _ = done.whenComplete((_, _) -> latch.countDown());
+        try {
+            latch.await();
+        } catch (InterruptedException _) {
+            throw interrupted();
+        }
+    }
+
+    private static RuntimeException interrupted() {
+        Thread.currentThread().interrupt();
+        return Outcomes.toFailure(ClientFailures.unknown("Interrupted", "the thread was interrupted while it waited"));
     }
 
     @Override

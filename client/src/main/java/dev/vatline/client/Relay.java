@@ -116,6 +116,11 @@ public final class Relay {
         return room == null;
     }
 
+    /** About the size of what it has sent, and the cluster has not saved. */
+    public long unsavedBytes() {
+        return session.scope.intake.unsavedBytes();
+    }
+
     /** Has the cluster keep further results and calls, beyond the few megabytes that are under way. */
     public void holdBack(boolean isHeld) {
         session.onLoop(() -> session.holdEvents(isHeld));

@@ -54,8 +54,8 @@ final class WorkQueue {
         return taken;
     }
 
-    synchronized boolean hasUnsaved() {
-        return unsavedBytes > 0;
+    synchronized long unsavedBytes() {
+        return unsavedBytes;
     }
 
     /** Drafts of this size have been saved or refused. */

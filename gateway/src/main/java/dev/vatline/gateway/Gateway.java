@@ -14,9 +14,9 @@ import dev.vatline.node.WebPort;
 public final class Gateway extends WebServer {
     @Override
     protected void addRoutes(WebRoutes routes, WebPort.Site site) {
-        var sessions = new WebSessions(site);
-        CapnWeb.addRoutes(
-                routes, sessions, new CallerMemory(Runtime.getRuntime().maxMemory() / 4));
+        var memory = new CallerMemory(Runtime.getRuntime().maxMemory() / 4);
+        var sessions = new WebSessions(site, memory);
+        CapnWeb.addRoutes(routes, sessions, memory);
         PlainCall.addRoutes(routes, sessions);
         Monitoring.addRoutes(routes, site);
         Console.addRoutes(routes, site.node());

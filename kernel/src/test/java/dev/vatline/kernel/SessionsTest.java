@@ -12,6 +12,7 @@ import dev.vatline.kernel.rig.MemoryRows;
 import dev.vatline.kernel.rig.Script;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
+import dev.vatline.wire.Trace;
 import dev.vatline.wire.session.Event;
 import dev.vatline.wire.session.Fingerprint;
 import dev.vatline.wire.session.FromClient;
@@ -144,6 +145,25 @@ class SessionsTest {
         assertThat(ending(new FromClient.Attach("s", false, 1, true, 0))).contains("expired");
         assertThat(ending(new FromClient.Attach("s".repeat(Limits.KEY_BYTES + 1), false, 1, false, 0)))
                 .contains("at most");
+    }
+
+    /** Format 2 added one to the depth that a client gave, and saved the frame. */
+    @Test
+    void aFrameWhoseTraceHasOverflowedIsDeliveredAfterARestart() {
+        Trace overflowed = new Trace(1, 1, 1, Trace.SAMPLED, Integer.MIN_VALUE);
+        script.kernel(0).observe(new Observer() {
+            @Override
+            public Trace requested(String session, Trace trace) {
+                return overflowed;
+            }
+        });
+        script.rig.machines.get(1).crash(2000);
+        long result = client.call(ann, value("hello"));
+        script.rig.clock.runFor(500);
+        script.rig.machines.get(0).crash(100);
+
+        assertThat(client.await(result)).isNotInstanceOf(Outcome.Failure.class);
+        assertThat(script.seen).hasSize(1);
     }
 
     private void callOnce() {

@@ -6,7 +6,7 @@ import dev.vatline.base.Encoder;
 /**
  * A W3C trace context. Calls and continuations inherit the one of the turn that made them.
  *
- * @param depth how many turns it has come through
+ * @param depth how many turns it has come through. It is unsigned: format 2 saved some that had overflowed.
  */
 public record Trace(long traceHigh, long traceLow, long parentSpan, int flags, int depth) {
     public static final int SAMPLED = 1;
@@ -19,6 +19,15 @@ public record Trace(long traceHigh, long traceLow, long parentSpan, int flags, i
         return (flags & SAMPLED) != 0;
     }
 
+    public boolean isShallowerThan(int turns) {
+        return Integer.compareUnsigned(depth, turns) < 0;
+    }
+
+    /** The same context, as one that has come through no turn. */
+    public Trace atStart() {
+        return new Trace(traceHigh, traceLow, parentSpan, flags);
+    }
+
     /** The context of what a span causes. */
     public Trace under(long span) {
         return new Trace(traceHigh, traceLow, span, flags, depth + 1);
@@ -29,6 +38,6 @@ public record Trace(long traceHigh, long traceLow, long parentSpan, int flags, i
     }
 
     public static Trace read(Decoder in) {
-        return new Trace(in.number(), in.number(), in.number(), in.tag(), in.count());
+        return new Trace(in.number(), in.number(), in.number(), in.tag(), (int) in.number());
     }
 }

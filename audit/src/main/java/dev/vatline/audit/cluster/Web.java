@@ -36,6 +36,7 @@ public final class Web {
         this.javaScript = javaScript;
         http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
+                .followRedirects(HttpClient.Redirect.NORMAL)
                 .sslContext(trusting(authority))
                 .build();
     }

@@ -33,6 +33,7 @@ final class Web {
             SSLContext tls = SSLContext.getInstance("TLS");
             tls.init(null, trust.getTrustManagers(), null);
             return HttpClient.newBuilder()
+                    .followRedirects(HttpClient.Redirect.NORMAL)
                     .version(HttpClient.Version.HTTP_1_1)
                     .sslContext(tls)
                     .build();

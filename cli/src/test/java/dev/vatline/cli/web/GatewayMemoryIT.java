@@ -3,6 +3,8 @@ package dev.vatline.cli.web;
 import dev.vatline.client.Client;
 import dev.vatline.cluster.ClusterPlan;
 import dev.vatline.cluster.LocalCluster;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** JavaScript sessions that ask for more than the nodes' heaps hold. */
@@ -14,6 +16,11 @@ class GatewayMemoryIT {
                 Player.createRing(client, 3);
             }
             Scripts.run(cluster, "gateway/memory.test.js");
+            String others = cluster.nodes().stream()
+                    .skip(1)
+                    .map(node -> String.valueOf(node.process().orElseThrow().pid()))
+                    .collect(Collectors.joining(","));
+            Scripts.run(cluster, "gateway/waiting.test.js", Map.of("OTHER_NODES", others));
         }
     }
 }

@@ -127,6 +127,12 @@ final class Player extends Durable<PlayerSteps> implements Playground, PlayerSte
     }
 
     @Override
+    public Playground count(Object load) {
+        items.add(null);
+        return this;
+    }
+
+    @Override
     public Promise<List<Object>> items() {
         return Promise.of(items);
     }

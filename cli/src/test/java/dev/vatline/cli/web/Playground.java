@@ -50,6 +50,9 @@ interface Playground extends Remote {
     /** Returns how many items it then has. */
     Promise<Integer> add(Object item);
 
+    /** Adds a null in place of what it is given, and returns itself. */
+    Playground count(Object load);
+
     Promise<List<Object>> items();
 
     Promise<Integer> tell(Playground other, Object item);

@@ -59,7 +59,7 @@ class WebPortIT {
         trust.init(trusted);
         tls = SSLContext.getInstance("TLS");
         tls.init(null, trust.getTrustManagers(), null);
-        http = HttpClient.newBuilder().sslContext(tls).build();
+        http = following();
     }
 
     @AfterAll
@@ -242,13 +242,56 @@ class WebPortIT {
         assertThat(answers.stream().map(CompletableFuture::join)).containsOnly("200 {\"result\":\"play-0\"}");
     }
 
+    /** Any HTTP client may send a POST again by itself, and not only a browser. */
+    @Test
+    void aPostWithNoKeyRunsOnlyAtAnAddressThatWorksOnce() throws Exception {
+        HttpClient plain = HttpClient.newBuilder().sslContext(tls).build();
+        CALLERS.add(plain);
+        String body = "{\"vat\": \"play-2\", \"method\": \"fresh\", \"then\": [{\"method\": \"name\"}]}";
+        HttpRequest.Builder request = HttpRequest.newBuilder(node(0).web().resolve("/call"))
+                .header("Authorization", "Bearer " + cluster.operatorOptions().token())
+                .POST(ofString(body));
+
+        HttpResponse<String> redirect = plain.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        assertThat(redirect.statusCode()).isEqualTo(307);
+        assertThat(redirect.body()).contains("curl -L");
+        request.uri(
+                redirect.uri().resolve(redirect.headers().firstValue("location").orElseThrow()));
+        assertThat(plain.send(request.build(), HttpResponse.BodyHandlers.ofString())
+                        .body())
+                .contains("play-2");
+        assertThat(plain.send(request.build(), HttpResponse.BodyHandlers.ofString())
+                        .body())
+                .contains("Resent", "UNKNOWN");
+
+        request.setHeader("Authorization", "Bearer vat_revoked");
+        HttpResponse<String> copy = plain.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        assertThat(copy.statusCode()).isEqualTo(502);
+        assertThat(copy.body()).contains("BadToken", "UNKNOWN");
+    }
+
+    @Test
+    void aKeyOnABatchIsRefused() throws IOException {
+        String bearer = "Authorization: bearer " + cluster.operatorOptions().token() + "\r\n";
+
+        assertThat(status("POST /rpc HTTP/1.1\r\n" + bearer + "Idempotency-Key: k\r\nContent-Length: 0\r\n\r\n"))
+                .contains("400");
+    }
+
     /** A caller whose connection is open. Many handshakes at once can outlast the port's limit on a busy machine. */
     private static HttpClient connect(LocalNode node) {
-        HttpClient caller = HttpClient.newBuilder().sslContext(tls).build();
+        HttpClient caller = following();
         CALLERS.add(caller);
         var call = ofString("{\"vat\": \"play-0\", \"method\": \"name\"}");
         assertThat(post(caller, node, null, call).join()).startsWith("200 ");
         return caller;
+    }
+
+    private static HttpClient following() {
+        return HttpClient.newBuilder()
+                .sslContext(tls)
+                .followRedirects(HttpClient.Redirect.NORMAL)
+                .build();
     }
 
     private static LocalNode node(int number) {

@@ -11,6 +11,7 @@ import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.ResendGuard;
 import dev.vatline.gateway.session.SharedCall;
 import dev.vatline.gateway.session.WebSessions;
+import dev.vatline.gateway.web.Body;
 import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Request;
@@ -43,19 +44,15 @@ public final class PlainCall {
 
     private record Hop(String method, List<?> arguments) {}
 
+    private record Order(String vat, List<Hop> hops) {}
+
     private final SharedCall call;
     private final Relay relay;
-    private final String vat;
-    private final List<Hop> hops;
+    private final Body body;
     private final @Nullable Trace trace;
 
     private PlainCall(Request request, WebSessions sessions) {
-        Map<?, ?> body = read(request.body());
-        hops = hops(body);
-        if (!(body.get("vat") instanceof String name)) {
-            throw malformed("it names no vat");
-        }
-        vat = name;
+        body = request.body();
         trace = Relay.trace(request.header("traceparent"));
         call = new SharedCall(request, sessions);
         relay = call.relay();
@@ -73,14 +70,18 @@ public final class PlainCall {
     }
 
     private CompletionStage<HttpReply> start(@Nullable String key) {
+        call.giveWayWith(Rejection::overloaded);
         call.whenThereIsRoom(() -> {
+            // Parsed, it can be fifty times as large, so nothing waits in that form.
+            Order order = order(read(body.bytes()));
+            body.release();
             try {
                 if (key == null) {
-                    List<Promise<?>> ends = together(this::send);
+                    List<Promise<?>> ends = together(() -> send(order));
                     ends.stream().distinct().forEach(call::hold);
                     answer(new Chain(ends.getFirst(), ends.getLast()));
                 } else {
-                    Promise<FrontDesk.Keyed> keyed = call.hold(together(() -> sendOnce(key)));
+                    Promise<FrontDesk.Keyed> keyed = call.hold(together(() -> sendOnce(key, order)));
                     call.whenSettled(keyed, () -> answer(keyed));
                 }
             } catch (IllegalArgumentException refusal) {
@@ -95,10 +96,10 @@ public final class PlainCall {
     }
 
     /** Returns the first result and the last. */
-    private List<Promise<?>> send() {
+    private List<Promise<?>> send(Order order) {
         List<Promise<?>> results = new ArrayList<>();
-        Remote target = relay.frontDesk().lookup(vat, "");
-        for (Hop hop : hops) {
+        Remote target = relay.frontDesk().lookup(order.vat, "");
+        for (Hop hop : order.hops) {
             results.add(References.call(target, hop.method, JsonValues.link(hop.arguments, relay.frontDesk())));
             target = results.getLast();
         }
@@ -106,10 +107,10 @@ public final class PlainCall {
     }
 
     /** The fingerprint is of what the request means, so a retry may differ in its spaces and in the order of its keys. */
-    private Promise<FrontDesk.Keyed> sendOnce(String key) {
+    private Promise<FrontDesk.Keyed> sendOnce(String key, Order order) {
         List<Packed> messages = new ArrayList<>();
-        List<Object> meaning = new ArrayList<>(List.of(vat));
-        for (Hop hop : hops) {
+        List<Object> meaning = new ArrayList<>(List.of(order.vat));
+        for (Hop hop : order.hops) {
             List<?> arguments = JsonValues.link(hop.arguments, relay.frontDesk());
             messages.add(Packed.of(Values.message(hop.method, arguments, relay.scope()), relay.scope()));
             meaning.add(List.of(hop.method, hop.arguments));
@@ -117,7 +118,7 @@ public final class PlainCall {
         // Format 1 saved only the second.
         String fingerprint =
                 Tokens.digest(JsonValues.writeSorted(meaning)) + " " + Tokens.digest(JsonValues.write(meaning));
-        return relay.frontDesk().callOnce(key, fingerprint, vat, messages);
+        return relay.frontDesk().callOnce(key, fingerprint, order.vat, messages);
     }
 
     private void answer(Promise<FrontDesk.Keyed> keyed) {
@@ -197,6 +198,14 @@ public final class PlainCall {
         }
     }
 
+    private static Order order(Map<?, ?> call) {
+        List<Hop> hops = hops(call);
+        if (call.get("vat") instanceof String vat) {
+            return new Order(vat, hops);
+        }
+        throw malformed("it names no vat");
+    }
+
     private static List<Hop> hops(Map<?, ?> call) {
         List<Hop> hops = new ArrayList<>(List.of(hop(call, "vat", "then")));
         if (!(Objects.requireNonNullElse(call.get("then"), List.of()) instanceof List<?> later)
@@ -229,7 +238,7 @@ public final class PlainCall {
 
     /** The standard has it in quotes, and most tools send it bare. */
     private static @Nullable String key(Request request) {
-        List<String> headers = request.head().headers().getAll("idempotency-key");
+        List<String> headers = request.head().headers().getAll(Request.KEY_HEADER);
         if (headers.size() > 1) {
             throw new Rejection(400, "BadRequest", "a request may have only one Idempotency-Key");
         }

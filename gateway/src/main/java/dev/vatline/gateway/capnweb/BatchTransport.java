@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class BatchTransport implements Transport {
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** How long it may stand still with its body, while others wait for that room. */
+    private static final int PATIENCE_SECONDS = 10;
+
     private final Request request;
     private final WebSessions.Shared session;
     private final CallerMemory.Share share;
@@ -28,7 +32,10 @@ final class BatchTransport implements Transport {
     private final ByteArrayOutputStream answer = new ByteArrayOutputStream();
     private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
     private Loop.Timer ticker;
+    private byte @Nullable [] next;
     private int position;
+    private int idleSeconds;
+    private boolean isRead;
     private boolean isSaving;
     private boolean isSaved;
 
@@ -53,16 +60,26 @@ final class BatchTransport implements Transport {
     }
 
     @Override
-    public byte @Nullable [] receive() {
-        byte[] body = request.body();
+    public byte @Nullable [] receive(Predicate<byte[]> isWanted) {
+        byte[] body = request.body().bytes();
         while (position < body.length && (body[position] == '\n' || body[position] == '\r')) {
             position++;
         }
-        int start = position;
-        while (position < body.length && body[position] != '\n') {
-            position++;
+        if (position >= body.length) {
+            finishReading();
+            return null;
         }
-        return start == position ? null : Arrays.copyOfRange(body, start, position);
+        byte[] message = next == null ? lineOf(body) : next;
+        next = isWanted.test(message) ? null : message;
+        if (next != null) {
+            return null;
+        }
+        position += message.length;
+        idleSeconds = 0;
+        if (position == body.length) {
+            finishReading();
+        }
+        return message;
     }
 
     @Override
@@ -90,7 +107,7 @@ final class BatchTransport implements Transport {
         if (conversation.isBackedUp()) {
             conversation.abort(Problems.unknown(
                     "BatchTooLarge", "the results of this batch pass %d KiB".formatted(share.limitBytes() >> 11)));
-        } else if (position == request.body().length && !isSaving) {
+        } else if (isRead && !isSaving) {
             isSaving = true;
             conversation.whenSent(() -> session.relay().whenSaved(this::saved));
         } else if (isSaved && conversation.isAnswered()) {
@@ -104,6 +121,19 @@ final class BatchTransport implements Transport {
         finish();
     }
 
+    private byte[] lineOf(byte[] body) {
+        int end = position;
+        while (end < body.length && body[end] != '\n') {
+            end++;
+        }
+        return Arrays.copyOfRange(body, position, end);
+    }
+
+    private void finishReading() {
+        isRead = true;
+        request.body().release();
+    }
+
     private void saved(@Nullable Failure failure) {
         isSaved = true;
         if (failure == null) {
@@ -115,10 +145,12 @@ final class BatchTransport implements Transport {
 
     private void tick() {
         ticker = request.loop().schedule(TICK_NANOS, this::tick);
-        if (request.socket().isActive()) {
-            conversation.tick();
-        } else {
+        if (!request.socket().isActive()) {
             finish();
+        } else if (++idleSeconds >= PATIENCE_SECONDS && request.body().isInTheWay()) {
+            conversation.abort(Problems.unknown("Overloaded", "this node has no memory for more requests that wait"));
+        } else {
+            conversation.tick();
         }
     }
 
@@ -126,8 +158,9 @@ final class BatchTransport implements Transport {
         if (!reply.isDone()) {
             ticker.cancel();
             conversation.close();
-            session.leave();
-            reply.complete(HttpReply.of(200, HttpReply.TEXT, answer.toByteArray()));
+            HttpReply whole = HttpReply.of(200, HttpReply.TEXT, answer.toByteArray());
+            session.leave(request, whole);
+            reply.complete(whole);
         }
     }
 }

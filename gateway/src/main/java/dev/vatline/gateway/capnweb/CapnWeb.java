@@ -5,6 +5,7 @@ import dev.vatline.gateway.session.ResendGuard;
 import dev.vatline.gateway.session.WebSessions;
 import dev.vatline.gateway.web.Access;
 import dev.vatline.gateway.web.HttpReply;
+import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.WebRoutes;
 import java.util.function.Function;
@@ -25,12 +26,15 @@ public final class CapnWeb {
                         .now());
         Function<Request, BatchTransport> batches =
                 request -> new BatchTransport(request, sessions.join(request), budget.share());
-        routes.sharedPost(
-                "/rpc",
-                MESSAGE_BYTES,
-                new ResendGuard(
-                        sessions,
-                        request -> batches.apply(request).start(),
-                        (request, why) -> batches.apply(request).refuse(why)));
+        var guarded = new ResendGuard(
+                sessions,
+                request -> batches.apply(request).start(),
+                (request, why) -> batches.apply(request).refuse(why));
+        routes.sharedPost("/rpc", MESSAGE_BYTES, request -> {
+            if (request.header(Request.KEY_HEADER) != null) {
+                throw new Rejection(400, "BadRequest", "a batch cannot have an Idempotency-Key: use /call");
+            }
+            return guarded.handle(request);
+        });
     }
 }

@@ -30,6 +30,7 @@ final class Conversation {
     private final Dispatcher dispatcher;
     private final Guests guests;
     private final Calls calls;
+    private final CallLimit limit;
     private int pulls;
     private int stuckSeconds;
     private boolean isScheduled;
@@ -46,6 +47,7 @@ final class Conversation {
         dispatcher = new Dispatcher(relay, loop, slots, share, this::moved);
         guests = new Guests(relay, loop, slots, dispatcher, outlet, share, transport.isTwoWay());
         calls = new Calls(relay, slots, guests, dispatcher, trace);
+        limit = new CallLimit(slots, dispatcher, guests, share);
     }
 
     /** Does all that can be done now. The transport calls it when a message has come, or there is room for one. */
@@ -56,7 +58,7 @@ final class Conversation {
         try {
             outlet.resume();
             for (int left = MESSAGES_A_TURN; !isOver && mayRead(); left--) {
-                byte[] message = left == 0 ? null : transport.receive();
+                byte[] message = left == 0 ? null : transport.receive(limit::admits);
                 if (message == null) {
                     if (left == 0) {
                         moved();
@@ -75,7 +77,8 @@ final class Conversation {
 
     /** Comes about once a second. */
     void tick() {
-        if (isOver || (!slots.awaitsTooMany() && !dispatcher.isFull())) {
+        limit.tick();
+        if (isOver || !limit.isReached()) {
             stuckSeconds = 0;
         } else if (++stuckSeconds >= STUCK_SECONDS) {
             cut("too many of this session's calls have had no result for " + STUCK_SECONDS + " seconds");
@@ -142,7 +145,7 @@ final class Conversation {
                     awaitsRoom = false;
                     work();
                 });
-        return !awaitsRoom && !outlet.isBackedUp() && !dispatcher.isFull() && !slots.awaitsTooMany();
+        return !awaitsRoom && !outlet.isBackedUp();
     }
 
     private void cut(String why) {
@@ -199,6 +202,7 @@ final class Conversation {
             pulls++;
             Evaluation.whenKnown(
                     relay,
+                    outlet,
                     new Slot.Path(slot, List.of()),
                     value -> show(slot, () -> resolve(id, value)),
                     failure -> show(slot, () -> Writing.reject(slots, id, failure)));
@@ -214,12 +218,10 @@ final class Conversation {
     }
 
     private void show(Slot slot, Supplier<byte[]> message) {
-        outlet.inTurn(() -> {
-            if (!outlet.isClosed()) {
-                answer(message.get());
-            }
-            slots.shown(slot);
-        });
+        if (!outlet.isClosed()) {
+            answer(message.get());
+        }
+        slots.shown(slot);
     }
 
     private void answer(byte[] message) {

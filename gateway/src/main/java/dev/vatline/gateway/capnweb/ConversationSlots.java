@@ -173,12 +173,16 @@ final class ConversationSlots {
             Slot oldest = forgettable.getFirst();
             remove(oldest.id, oldest);
         }
-        return share.usedBytes() <= share.limitBytes() / 2 * 3;
+        return !share.isFarOver();
     }
 
     /** Whether calls that have no result yet take so much that no more should be made. */
     boolean awaitsTooMany() {
-        return (long) unsettled * Slot.HANDLE_BYTES > share.limitBytes() / 4;
+        return unsettledBytes() > share.limitBytes() / 4;
+    }
+
+    long unsettledBytes() {
+        return (long) unsettled * Slot.HANDLE_BYTES;
     }
 
     int size() {

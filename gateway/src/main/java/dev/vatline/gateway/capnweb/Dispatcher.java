@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * that use or pass the same reference then wait behind it, and all others go past.
  */
 final class Dispatcher {
-    /** Past this many waiting calls, or a part of the budget in bytes, no more messages are read. */
+    /** Past this many waiting calls, or a part of the budget in bytes, no more calls are read. */
     private static final int MOST_WAITING = 1024;
 
     /** Something to do with a target and arguments, once they are known. */
@@ -87,7 +87,7 @@ final class Dispatcher {
             return;
         }
         waiting.add(step);
-        waitingBytes += arguments.bytes();
+        count(arguments.bytes());
         schedule();
     }
 
@@ -104,6 +104,11 @@ final class Dispatcher {
         return waiting.size() >= MOST_WAITING || (waiting.size() > 1 && waitingBytes > share.limitBytes() / 4);
     }
 
+    /** About what the waiting calls and their results take. */
+    long heldBytes() {
+        return waitingBytes + (long) waiting.size() * Slot.HANDLE_BYTES;
+    }
+
     void refuseAll(Failure cause) {
         List<Step> steps = List.copyOf(waiting);
         waiting.clear();
@@ -112,6 +117,11 @@ final class Dispatcher {
             slots.letGo(step.arguments.mentioned());
         }
         schedule();
+    }
+
+    private void count(long bytes) {
+        waitingBytes += bytes;
+        share.addWaiting(bytes);
     }
 
     private void schedule() {
@@ -129,7 +139,7 @@ final class Dispatcher {
         for (Step step : List.copyOf(waiting)) {
             if (attempt(step, blocked)) {
                 waiting.remove(step);
-                waitingBytes -= step.arguments.bytes();
+                count(-step.arguments.bytes());
                 List<Runnable> tasks = barriers.remove(step);
                 if (tasks != null) {
                     (lastKept == null ? due : barriers.computeIfAbsent(lastKept, _ -> new ArrayList<>())).addAll(tasks);
@@ -155,9 +165,11 @@ final class Dispatcher {
         try {
             evaluate(step);
             if (!step.hasTarget || !step.hasValues || (!blocked.isEmpty() && isBehind(step, blocked))) {
+                // The values of many waiting calls can each unfold from one large slot.
+                step.values = null;
                 return false;
             }
-            step.action.run(step.target, step.values);
+            step.action.run(step.target, step.values == null ? valuesOf(step.arguments) : step.values);
         } catch (RuntimeException failure) {
             step.action.refuse(Problems.notShown(failure));
         }
@@ -193,6 +205,10 @@ final class Dispatcher {
                 schedule();
             });
         }
+    }
+
+    private @Nullable Object valuesOf(Expression arguments) {
+        return arguments.hasPaths() ? new Evaluation(relay, true).whole(arguments.value()) : arguments.value();
     }
 
     private boolean isBehind(Step step, Set<NameHandle> blocked) {

@@ -11,14 +11,17 @@ import dev.vatline.values.Scalar;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Value;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +33,24 @@ final class Evaluation {
 
     private static final int MOST_DEPTH = 100;
 
+    /** The most that a value unfolds to, and the most that is read to find it. A message from JavaScript has under half. */
+    private static final int MOST_ITEMS = 2_500_000;
+
+    private record Unfolded(@Nullable Object value, long items) {}
+
     private final Relay relay;
     private final boolean passesPromises;
-    private final List<Consumer<Runnable>> waits = new ArrayList<>(0);
+    private final Map<Object, Consumer<Runnable>> waits = new LinkedHashMap<>();
     private final Set<NameHandle> references = new HashSet<>();
 
-    /** Promises can share their values, so without this a small result could unfold without end. */
-    private @Nullable Map<NameHandle, @Nullable Object> unfolded;
+    /** The values of results and promises, by slot or handle, so that each is decoded once. */
+    private final Map<Object, @Nullable Object> decoded = new HashMap<>();
+
+    /** Slots and promises can share their values, so without this a small message could unfold without end. */
+    private @Nullable IdentityHashMap<Object, Unfolded> unfolded;
+
+    private long unfoldedItems;
+    private long readItems;
 
     /** @param passesPromises whether the value goes to the cluster, which can take a promise in place of its value */
     Evaluation(Relay relay, boolean passesPromises) {
@@ -44,9 +58,25 @@ final class Evaluation {
         this.passesPromises = passesPromises;
     }
 
-    /** Gives the whole value to {@code then}, or a failure to {@code otherwise}, as soon as either is known. */
+    /**
+     * Gives the whole value to {@code then}, or a failure to {@code otherwise}, once either is known and can be sent. So no
+     * value waits in its unfolded form.
+     */
     static void whenKnown(
-            Relay relay, @Nullable Object expression, Consumer<@Nullable Object> then, Consumer<Failure> otherwise) {
+            Relay relay,
+            Outlet outlet,
+            @Nullable Object expression,
+            Consumer<@Nullable Object> then,
+            Consumer<Failure> otherwise) {
+        outlet.inTurn(() -> attempt(relay, outlet, expression, then, otherwise));
+    }
+
+    private static void attempt(
+            Relay relay,
+            Outlet outlet,
+            @Nullable Object expression,
+            Consumer<@Nullable Object> then,
+            Consumer<Failure> otherwise) {
         var evaluation = new Evaluation(relay, false);
         Object value;
         try {
@@ -58,7 +88,7 @@ final class Evaluation {
         if (evaluation.isComplete()) {
             then.accept(value);
         } else {
-            evaluation.whenWorthRepeating(() -> whenKnown(relay, expression, then, otherwise));
+            evaluation.whenWorthRepeating(() -> whenKnown(relay, outlet, expression, then, otherwise));
         }
     }
 
@@ -73,11 +103,12 @@ final class Evaluation {
 
     void whenWorthRepeating(Runnable task) {
         int[] left = {waits.size()};
-        waits.forEach(wait -> wait.accept(() -> {
-            if (--left[0] == 0) {
-                task.run();
-            }
-        }));
+        waits.values()
+                .forEach(wait -> wait.accept(() -> {
+                    if (--left[0] == 0) {
+                        task.run();
+                    }
+                }));
     }
 
     /** The value with every promise in it replaced by what it resolved to. */
@@ -103,18 +134,24 @@ final class Evaluation {
             return parts(found, depth);
         }
         NameHandle handle = References.handleOf(found);
-        if (handle == null || !Names.isPromise(handle.name())) {
-            return parts(open(found), depth);
+        boolean mayBeShared = depth > 0 && (handle != null || expression instanceof Slot.Path);
+        Object value = open(found);
+        return mayBeShared && (value instanceof List<?> || value instanceof Map<?, ?>)
+                ? sharedParts(value, depth)
+                : parts(value, depth);
+    }
+
+    private @Nullable Object sharedParts(Object value, int depth) {
+        unfolded = unfolded == null ? new IdentityHashMap<>() : unfolded;
+        Unfolded known = unfolded.get(value);
+        if (known != null) {
+            unfold(known.items);
+            return known.value;
         }
-        if (unfolded != null && unfolded.containsKey(handle)) {
-            return unfolded.get(handle);
-        }
-        Object value = parts(open(found), depth);
-        if (depth > 0) {
-            unfolded = unfolded == null ? new HashMap<>() : unfolded;
-            unfolded.put(handle, value);
-        }
-        return value;
+        long before = unfoldedItems;
+        Object whole = parts(value, depth);
+        unfolded.put(value, new Unfolded(whole, unfoldedItems - before));
+        return whole;
     }
 
     /** A promise is passed whether it fails before the call is sent or after. */
@@ -122,6 +159,7 @@ final class Evaluation {
         try {
             return locate(path, depth);
         } catch (Failure failure) {
+            limit(readItems);
             Slot slot = path.slot();
             if (slot.broken == null) {
                 slot.broken = relay.scope().broken(Outcomes.rejection(failure, Problems.ORIGIN));
@@ -132,11 +170,13 @@ final class Evaluation {
 
     private @Nullable Object parts(@Nullable Object value, int depth) {
         if (value instanceof List<?> items) {
+            unfold(items.size());
             List<@Nullable Object> known = new ArrayList<>(items.size());
             items.forEach(item -> known.add(inner(item, depth)));
             return known;
         }
         if (value instanceof Map<?, ?> fields) {
+            unfold(fields.size());
             Map<Object, @Nullable Object> known = LinkedHashMap.newLinkedHashMap(fields.size());
             fields.forEach((name, field) -> known.put(name, inner(field, depth)));
             return known;
@@ -170,10 +210,11 @@ final class Evaluation {
         if (!(expression instanceof Slot.Path(Slot slot, List<?> steps))) {
             return expression;
         }
+        read(1L + steps.size());
         Object value = switch (slot.state) {
-            case Slot.Undecided _ -> await(slot::whenDecided);
+            case Slot.Undecided _ -> await(slot, slot::whenDecided);
             case Slot.Holding(NameHandle handle) -> reference(handle);
-            case Slot.Copied(Value data) -> Values.decode(data, Scalar.ANY, relay.scope());
+            case Slot.Copied(Value data) -> decode(slot, () -> Values.decode(data, Scalar.ANY, relay.scope()));
             case Slot.Failed(Failure failure) -> throw failure;
             case Slot.Written written -> locate(written.value(), depth + 1);
         };
@@ -189,9 +230,51 @@ final class Evaluation {
         if (!(value instanceof Promise<?> promise) || (handle != null && !Names.isPromise(handle.name()))) {
             return value;
         }
-        return handle == null || promise.isSettled()
-                ? open(promise.get())
-                : await(task -> relay.whenSettled(handle, task));
+        if (handle == null) {
+            return open(promise.get());
+        }
+        return promise.isSettled()
+                ? open(decode(handle, promise::get))
+                : await(handle, task -> relay.whenSettled(handle, task));
+    }
+
+    private @Nullable Object decode(Object source, Supplier<@Nullable Object> decoder) {
+        if (!decoded.containsKey(source)) {
+            Object value = decoder.get();
+            read(itemsIn(value));
+            decoded.put(source, value);
+        }
+        return decoded.get(source);
+    }
+
+    private static long itemsIn(@Nullable Object value) {
+        Collection<?> parts = switch (value) {
+            case List<?> items -> items;
+            case Map<?, ?> fields -> fields.values();
+            case null, default -> List.of();
+        };
+        long items = parts.size();
+        for (Object part : parts) {
+            items += isSimple(part) ? 0 : itemsIn(part);
+        }
+        return items;
+    }
+
+    private void unfold(long items) {
+        unfoldedItems += items;
+        limit(unfoldedItems);
+    }
+
+    private void read(long items) {
+        readItems += items;
+        limit(readItems);
+    }
+
+    private static void limit(long items) {
+        if (items > MOST_ITEMS) {
+            throw Problems.unknown(
+                    "ValueTooLarge", "a value, with the results that it names, has more than " + MOST_ITEMS + " items");
+        }
     }
 
     private static @Nullable Object part(@Nullable Object value, Object step) {
@@ -215,8 +298,8 @@ final class Evaluation {
                 : References.promise(handle, Scalar.ANY);
     }
 
-    private Object await(Consumer<Runnable> wait) {
-        waits.add(wait);
+    private Object await(Object source, Consumer<Runnable> wait) {
+        waits.put(source, wait);
         return UNKNOWN;
     }
 }

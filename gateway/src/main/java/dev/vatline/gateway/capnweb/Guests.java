@@ -71,6 +71,11 @@ final class Guests {
         return isTwoWay ? await(id) : null;
     }
 
+    /** Whether JavaScript has yet to answer a call, or to decide a promise of its own. */
+    boolean isOwedAnswers() {
+        return !undecided.isEmpty();
+    }
+
     void dismiss(long id) {
         outlet.inTurn(() -> outlet.send(Writing.numbers("release", id, 1)));
     }
@@ -159,8 +164,9 @@ final class Guests {
             try {
                 Evaluation.whenKnown(
                         relay,
+                        outlet,
                         Values.decode(call.message, Scalar.ANY, relay.scope()),
-                        message -> outlet.inTurn(() -> deliver(call, message)),
+                        message -> deliver(call, message),
                         failure -> refuse(call, failure));
             } catch (ValueException malformed) {
                 refuse(call, Problems.notSent(malformed));

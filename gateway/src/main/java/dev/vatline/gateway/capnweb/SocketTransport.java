@@ -3,7 +3,9 @@ package dev.vatline.gateway.capnweb;
 import dev.vatline.api.Failure;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.session.CallerMemory;
+import dev.vatline.gateway.web.Inflow;
 import dev.vatline.gateway.web.Request;
+import dev.vatline.gateway.web.UnsavedMessages;
 import dev.vatline.platform.Loop;
 import dev.vatline.platform.netty.NettyLoop;
 import dev.vatline.wire.Trace;
@@ -28,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -39,6 +42,9 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     private static final int PING_SECONDS = 20;
     private static final int SILENT_SECONDS = 60;
 
+    /** So much of a large message, read or written, is a sign of life. */
+    private static final int LIFE_BYTES = 64 << 10;
+
     /** After the socket has closed, the calls that came get this long to be sent. A caller gets as long to hang up. */
     private static final int LINGER_SECONDS = 30;
 
@@ -48,11 +54,17 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     private final NettyLoop loop;
     private final Supplier<Relay> opener;
     private final CallerMemory budget;
+    private final Inflow.Meter meter;
+    private final UnsavedMessages.Account account;
     private final @Nullable Trace trace;
     private final Queue<byte[]> unread = new ArrayDeque<>();
     private @Nullable Relay relay;
     private @Nullable Conversation conversation;
+    private long unreadBytes;
+    private long readBytesAtLife;
+    private long unwrittenBytesAtLife;
     private int quietSeconds;
+    private boolean awaitsSave;
     private boolean willFlush;
     private boolean holdsBack;
     private boolean isLeaving;
@@ -63,6 +75,8 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         this.loop = request.loop();
         this.opener = opener;
         this.budget = budget;
+        meter = request.meter();
+        account = meter.openAccount();
         trace = Relay.trace(request.header("traceparent"));
     }
 
@@ -71,7 +85,10 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         socket.config().setWriteBufferWaterMark(UNSENT);
         relay = opener.get();
         conversation = new Conversation(relay, loop, this, budget.share(), trace);
-        relay.whenEnded(conversation::abort);
+        relay.whenEnded(reason -> {
+            conversation().abort(reason);
+            account.set(0);
+        });
         scheduleTick();
         socket.read();
     }
@@ -80,7 +97,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
         quietSeconds = 0;
         switch (frame) {
-            case TextWebSocketFrame _ -> unread.add(ByteBufUtil.getBytes(frame.content()));
+            case TextWebSocketFrame _ -> keep(ByteBufUtil.getBytes(frame.content()));
             case PingWebSocketFrame _
             when socket.isWritable() ->
                 write(new PongWebSocketFrame(frame.content().retain()));
@@ -122,8 +139,13 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     }
 
     @Override
-    public byte @Nullable [] receive() {
-        return unread.poll();
+    public byte @Nullable [] receive(Predicate<byte[]> isWanted) {
+        byte[] message = unread.peek();
+        if (message == null || relay().unsavedBytes() > account.allowedBytes() || !isWanted.test(message)) {
+            return null;
+        }
+        unreadBytes -= message.length;
+        return unread.remove();
     }
 
     @Override
@@ -145,8 +167,9 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
     public void idle() {
         if (holdsBack != conversation().isBackedUp()) {
             holdsBack = !holdsBack;
-            Objects.requireNonNull(relay).holdBack(holdsBack);
+            relay().holdBack(holdsBack);
         }
+        countUnsaved();
         if (unread.isEmpty() && socket.isActive()) {
             socket.read();
         } else if (unread.isEmpty() && !isLeaving) {
@@ -163,6 +186,37 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
             }
         });
         finish();
+    }
+
+    private void keep(byte[] message) {
+        if (!isOver) {
+            unread.add(message);
+            unreadBytes += message.length;
+            account.set(unreadBytes + relay().unsavedBytes());
+        }
+    }
+
+    private void countUnsaved() {
+        long unsavedBytes = relay().unsavedBytes();
+        account.set(unreadBytes + unsavedBytes);
+        if (!awaitsSave && unsavedBytes > Math.min(LIFE_BYTES, account.allowedBytes())) {
+            awaitsSave = true;
+            relay().whenSaved(end -> {
+                awaitsSave = end != null;
+                conversation().work();
+            });
+        }
+    }
+
+    /** Whether a large message is on its way, in either direction. */
+    private boolean hasMoved() {
+        long unwrittenBytes = socket.bytesBeforeWritable();
+        boolean hasMoved = socket.isActive()
+                && (meter.allBytes() - readBytesAtLife >= LIFE_BYTES
+                        || unwrittenBytesAtLife - unwrittenBytes >= LIFE_BYTES);
+        readBytesAtLife = hasMoved ? meter.allBytes() : readBytesAtLife;
+        unwrittenBytesAtLife = hasMoved ? unwrittenBytes : Math.max(unwrittenBytes, unwrittenBytesAtLife);
+        return hasMoved;
     }
 
     private ChannelFuture hangUp(WebSocketCloseStatus status, String reason) {
@@ -191,7 +245,7 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         isOver = true;
         unread.clear();
         conversation().close();
-        Objects.requireNonNull(relay).close();
+        relay().close();
     }
 
     /** On the whole second, so that one wake-up serves every socket. */
@@ -205,7 +259,8 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
         }
         scheduleTick();
         // While it is the cluster that holds up reading, the other side's silence says nothing.
-        quietSeconds = socket.isActive() && socket.isWritable() && !unread.isEmpty() ? 0 : quietSeconds + 1;
+        boolean isHeldUp = socket.isActive() && socket.isWritable() && (!unread.isEmpty() || meter.isDelayed());
+        quietSeconds = hasMoved() || isHeldUp ? 0 : quietSeconds + 1;
         if (!socket.isActive() && quietSeconds >= LINGER_SECONDS) {
             finish();
         } else if (quietSeconds >= SILENT_SECONDS) {
@@ -225,6 +280,10 @@ final class SocketTransport extends SimpleChannelInboundHandler<WebSocketFrame> 
                 socket.flush();
             });
         }
+    }
+
+    private Relay relay() {
+        return Objects.requireNonNull(relay);
     }
 
     private Conversation conversation() {

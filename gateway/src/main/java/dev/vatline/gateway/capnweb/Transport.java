@@ -1,12 +1,13 @@
 package dev.vatline.gateway.capnweb;
 
 import dev.vatline.api.Failure;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How a {@link Conversation}'s messages travel. */
 interface Transport {
-    /** The next message that has come, or null. */
-    byte @Nullable [] receive();
+    /** Takes the next message that has come, if there is one and it is wanted. */
+    byte @Nullable [] receive(Predicate<byte[]> isWanted);
 
     void send(byte[] message);
 

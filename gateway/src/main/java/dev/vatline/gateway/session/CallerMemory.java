@@ -10,6 +10,7 @@ public final class CallerMemory {
     /** One caller's part. Its loop owns it. */
     public final class Share {
         private long usedBytes;
+        private long waitingBytes;
         private boolean isOpen = true;
 
         private Share() {
@@ -23,6 +24,19 @@ public final class CallerMemory {
             }
         }
 
+        /** For calls that wait in the node. They count against a caller only once memory has run out. */
+        public void addWaiting(long bytes) {
+            if (isOpen) {
+                waitingBytes += bytes;
+                allUsedBytes.addAndGet(bytes);
+            }
+        }
+
+        /** Whether it has half as much again as its limit. */
+        public boolean isFarOver() {
+            return usedBytes + (allUsedBytes.get() > totalBytes ? waitingBytes : 0) > limitBytes() / 2 * 3;
+        }
+
         public long usedBytes() {
             return usedBytes;
         }
@@ -34,6 +48,7 @@ public final class CallerMemory {
         public void close() {
             if (isOpen) {
                 add(-usedBytes);
+                addWaiting(-waitingBytes);
                 isOpen = false;
                 shares.decrementAndGet();
             }

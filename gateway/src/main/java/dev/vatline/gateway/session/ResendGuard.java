@@ -7,14 +7,15 @@ import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.gateway.web.WebRoutes;
 import dev.vatline.values.directory.FrontDesk.Ticket;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Runs a browser's POST at most once. A browser sends one again, unasked, when its connection drops before the answer, and
- * the copy looks just like a second request that the page meant. So a POST is first redirected to an address with a ticket
+ * Runs a POST at most once. Browsers, curl and Java send one again, unasked, when its connection drops before the answer, and
+ * the copy looks just like a second request that the caller meant. So a POST is first redirected to an address with a ticket
  * in it, and runs only if it is the first to use that ticket, on whichever node.
  *
  * @param refusal the answer to a request that is not run
@@ -24,20 +25,26 @@ public record ResendGuard(
         WebRoutes.Handler handler,
         BiFunction<Request, Failure, CompletionStage<HttpReply>> refusal)
         implements WebRoutes.Handler {
-    private static final String PARAMETER = "ticket";
+    /** For a caller whose HTTP client does not follow it. */
+    private static final byte[] REDIRECTED = """
+            {"error":{"type":"Redirected","message":"nothing has run yet. Follow the redirect, as curl -L does, or send an \
+            Idempotency-Key to /call","certainty":"NOT_RUN","origin":"gateway"}}
+            """.getBytes(StandardCharsets.UTF_8);
+
     private static final Pattern TICKET = Pattern.compile("(\\d{1,5})\\.(\\d{1,19})");
 
     @Override
     public CompletionStage<HttpReply> handle(Request request) {
-        String ticket = request.parameter(PARAMETER);
-        if (ticket != null) {
-            return use(request, parse(ticket));
+        String ticket = request.parameter(Request.TICKET_PARAMETER);
+        try {
+            return ticket == null ? redirect(request) : use(request, parse(ticket));
+        } catch (Rejection rejection) {
+            throw ticket == null ? rejection : rejection.ofPossibleCopy();
         }
-        // Every browser puts this header on every POST.
-        return request.header("origin") == null ? handler.handle(request) : redirect(request);
     }
 
     private CompletionStage<HttpReply> redirect(Request request) {
+        request.body().release();
         var call = new SharedCall(request, sessions);
         call.whenThereIsRoom(() -> {
             Promise<Ticket> ticket = call.hold(call.relay().frontDesk().newTicket());
@@ -53,8 +60,8 @@ public record ResendGuard(
                                                     "Unavailable",
                                                     failure.message(),
                                                     "gateway")))
-                                    .orElseGet(() -> HttpReply.text(307, "")
-                                            .with("Location", location(ticket.get()))
+                                    .orElseGet(() -> HttpReply.of(307, HttpReply.JSON, REDIRECTED)
+                                            .with("Location", location(request, ticket.get()))
                                             .now())));
         });
         return call.reply();
@@ -62,15 +69,17 @@ public record ResendGuard(
 
     private CompletionStage<HttpReply> use(Request request, Ticket ticket) {
         var call = new SharedCall(request, sessions);
+        call.giveWayWith(() -> Rejection.overloaded().ofPossibleCopy());
         call.whenThereIsRoom(() -> {
             Promise<Boolean> isFirst = call.hold(call.relay().frontDesk().useTicket(ticket));
-            call.whenSettled(
-                    isFirst,
-                    () -> answer(
-                            call,
-                            isFirst.succeeded() && isFirst.get()
-                                    ? handler.handle(request)
-                                    : refusal.apply(request, notRunAgain(isFirst))));
+            call.whenSettled(isFirst, () -> {
+                call.stopGivingWay();
+                answer(
+                        call,
+                        isFirst.succeeded() && isFirst.get()
+                                ? handler.handle(request)
+                                : refusal.apply(request, notRunAgain(isFirst)));
+            });
         });
         return call.reply();
     }
@@ -81,7 +90,7 @@ public record ResendGuard(
                 .orElse(new Failure(
                         Failure.Certainty.UNKNOWN,
                         "Resent",
-                        "the connection dropped, and the browser sent this request again. The copy did not run, and the first may have",
+                        "the connection dropped, and the HTTP client sent this request again. The copy did not run, and the first may have",
                         "gateway"));
     }
 
@@ -90,9 +99,14 @@ public record ResendGuard(
                 failure == null ? call.reply().complete(value) : call.reply().completeExceptionally(failure));
     }
 
-    /** It is relative, so that it also holds behind a proxy. */
-    private static String location(Ticket ticket) {
-        return "?" + PARAMETER + "=" + ticket.kernel() + "." + ticket.number();
+    /**
+     * It is relative, so that it also holds behind a proxy. Java resolves a bare query against the path's parent, so only a
+     * browser, which always sends {@code Origin}, is given one.
+     */
+    private static String location(Request request, Ticket ticket) {
+        String path = request.path();
+        String name = request.header("origin") == null ? path.substring(path.lastIndexOf('/') + 1) : "";
+        return name + "?" + Request.TICKET_PARAMETER + "=" + ticket.kernel() + "." + ticket.number();
     }
 
     private static Ticket parse(String text) {

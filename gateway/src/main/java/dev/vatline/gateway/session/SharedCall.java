@@ -3,27 +3,38 @@ package dev.vatline.gateway.session;
 import dev.vatline.api.Promise;
 import dev.vatline.client.Relay;
 import dev.vatline.gateway.web.HttpReply;
+import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Request;
+import dev.vatline.platform.Loop;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.References;
 import io.netty.channel.ChannelFutureListener;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** One HTTP request's use of its token's shared session. All that it holds is let go once it has its reply. */
 public final class SharedCall {
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Request request;
     private final Relay relay;
     private final CompletableFuture<HttpReply> reply = new CompletableFuture<>();
+    private Loop.Timer patience = () -> {};
 
     public SharedCall(Request request, WebSessions sessions) {
         WebSessions.Shared session = sessions.join(request);
+        this.request = request;
         relay = session.relay();
         // A call that has been sent still runs if the caller goes away.
         ChannelFutureListener gone = _ -> reply.complete(HttpReply.text(499, "the caller has gone"));
         var _ = request.socket().closeFuture().addListener(gone);
-        var _ = reply.whenComplete((_, _) -> {
+        var _ = reply.whenComplete((answer, _) -> {
+            patience.cancel();
+            request.body().release();
             request.socket().closeFuture().removeListener(gone);
-            session.leave();
+            session.leave(request, answer);
         });
     }
 
@@ -40,6 +51,22 @@ public final class SharedCall {
         if (!reply.isDone() && relay.hasRoom(() -> whenThereIsRoom(task))) {
             guard(task);
         }
+    }
+
+    /** Refuses the request if it waits for long with its body, while others wait for that room. */
+    public void giveWayWith(Supplier<Rejection> refusal) {
+        patience = request.loop().schedule(PATIENCE_NANOS, () -> {
+            if (request.body().isInTheWay()) {
+                reply.completeExceptionally(refusal.get());
+            } else if (request.body().bytes().length > 0) {
+                giveWayWith(refusal);
+            }
+        });
+    }
+
+    /** Another handler has the body now. */
+    public void stopGivingWay() {
+        patience.cancel();
     }
 
     /** Takes over the result of a call. */

@@ -2,6 +2,7 @@ package dev.vatline.gateway.session;
 
 import dev.vatline.client.ClientOptions;
 import dev.vatline.client.Relay;
+import dev.vatline.gateway.web.HttpReply;
 import dev.vatline.gateway.web.Rejection;
 import dev.vatline.gateway.web.Request;
 import dev.vatline.node.WebPort;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the client sessions through which web callers reach the cluster. Each shows the caller's own token, so it has
@@ -27,6 +29,8 @@ public final class WebSessions {
         private final Relay relay;
         private final NettyLoop loop;
         private final Key key;
+        private final CallerMemory.Share unsentAnswers;
+        private boolean holdsBack;
         private int users;
         private Loop.Timer expiry = () -> {};
 
@@ -34,14 +38,36 @@ public final class WebSessions {
             this.relay = opener(request).get();
             this.loop = request.loop();
             this.key = key;
-            relay.whenEnded(_ -> shared.remove(key, this));
+            unsentAnswers = memory.share();
+            relay.whenEnded(_ -> {
+                shared.remove(key, this);
+                unsentAnswers.close();
+            });
         }
 
         public Relay relay() {
             return relay;
         }
 
-        public void leave() {
+        /** Ends a request's use of it, once its answer has left. While too much has not, results wait in the cluster. */
+        public void leave(Request request, @Nullable HttpReply reply) {
+            int bytes = reply instanceof HttpReply.Content content ? content.body().length : 0;
+            count(bytes);
+            var _ = request.answered().thenRun(() -> {
+                count(-bytes);
+                leave();
+            });
+        }
+
+        private void count(int bytes) {
+            unsentAnswers.add(bytes);
+            if (holdsBack != (unsentAnswers.usedBytes() > unsentAnswers.limitBytes() / 2)) {
+                holdsBack = !holdsBack;
+                relay.holdBack(holdsBack);
+            }
+        }
+
+        private void leave() {
             if (--users == 0) {
                 expiry = loop.schedule(IDLE_NANOS, () -> {
                     shared.remove(key, this);
@@ -54,10 +80,12 @@ public final class WebSessions {
     private record Key(NettyLoop loop, String digest) {}
 
     private final WebPort.Site site;
+    private final CallerMemory memory;
     private final SecureRandom random = new SecureRandom();
     private final Map<Key, Shared> shared = new ConcurrentHashMap<>();
 
-    public WebSessions(WebPort.Site site) {
+    public WebSessions(WebPort.Site site, CallerMemory memory) {
+        this.memory = memory;
         this.site = site;
     }
 
@@ -80,7 +108,7 @@ public final class WebSessions {
         return () -> new Relay(options, request.loop(), site.dialer(), random);
     }
 
-    /** The caller must {@linkplain Shared#leave leave} it. */
+    /** The caller must {@linkplain Shared#leave(Request, HttpReply) leave} it. */
     public Shared join(Request request) {
         Shared session = shared.computeIfAbsent(
                 new Key(request.loop(), request.caller().token().digest()), key -> new Shared(request, key));

@@ -19,6 +19,8 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -64,6 +66,9 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     private Loop.Timer deadline = () -> {};
     private boolean isDraining;
     private boolean isShared;
+    private boolean isKeyed;
+    private boolean mayBeCopy;
+    private CompletableFuture<Void> answered = new CompletableFuture<>();
 
     Exchanges(Lobby lobby, Channel socket, Inflow.Meter meter) {
         this.meter = meter;
@@ -91,6 +96,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     public void handlerRemoved(ChannelHandlerContext context) {
         stage = Simple.ENDING;
         deadline.cancel();
+        answered.complete(null);
         unread.forEach(ReferenceCountUtil::release);
         unread.clear();
     }
@@ -129,6 +135,8 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
 
     private void begin(HttpRequest head) {
         isShared = false;
+        isKeyed = head.headers().contains(Request.KEY_HEADER);
+        mayBeCopy = false;
         Throwable malformed = head.decoderResult().cause();
         if (malformed != null) {
             throw malformed instanceof TooLongFrameException
@@ -138,6 +146,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
         QueryStringDecoder target = target(head);
         List<WebRoutes.Route> routes = lobby.routes.at(target.path());
         isShared = routes.stream().anyMatch(WebRoutes.Route::isShared);
+        mayBeCopy = isShared && target.parameters().containsKey(Request.TICKET_PARAMETER);
         WebRoutes.Route route = HttpReplies.choose(routes, head.method());
         if (route.access() == Access.ANYONE) {
             read(route, head, target, null);
@@ -190,9 +199,10 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
         if (content instanceof LastHttpContent) {
             stage = Simple.ANSWERING;
             deadline.cancel();
-            var request = new Request(
-                    reading.head, reading.target, reading.body.toByteArray(), reading.bearer, lobby.loop, socket);
-            onLoop(HttpReplies.ask(reading.route, request), reply -> answer(reading.head, reply));
+            answered = new CompletableFuture<>();
+            var body = new Body(reading.body.toByteArray(), meter);
+            var request = new Request(reading.head, reading.target, body, reading.bearer, lobby.loop, socket, answered);
+            onLoop(HttpReplies.ask(reading.route, request), reply -> answer(request, reply));
         }
     }
 
@@ -202,7 +212,9 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void answer(HttpRequest head, HttpReply reply) {
+    private void answer(Request request, HttpReply reply) {
+        HttpRequest head = request.head();
+        request.body().release();
         meter.finishMessage();
         switch (reply) {
             case HttpReply.Upgrade upgrade -> HttpReplies.upgrade(socket, head, upgrade, this, meter);
@@ -211,6 +223,7 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
                 awaitPeer();
                 socket.writeAndFlush(HttpReplies.response(content, isShared, keepsAlive))
                         .addListener(written -> {
+                            answered.complete(null);
                             if (written.isSuccess() && keepsAlive) {
                                 stage = Simple.IDLE;
                                 drain();
@@ -225,7 +238,9 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
     private void refuse(Throwable failure) {
         stage = Simple.ENDING;
         socket.pipeline().remove(meter);
-        socket.writeAndFlush(HttpReplies.response(HttpReplies.of(failure), isShared, false));
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        Throwable shown = mayBeCopy && cause instanceof Rejection rejection ? rejection.ofPossibleCopy() : failure;
+        socket.writeAndFlush(HttpReplies.response(HttpReplies.of(shown, isKeyed), isShared, false));
         closeAfter(LINGER_NANOS);
     }
 
@@ -257,6 +272,13 @@ final class Exchanges extends ChannelInboundHandlerAdapter {
 
     private void closeAfter(long nanos) {
         deadline.cancel();
-        deadline = lobby.loop.schedule(nanos, socket::close);
+        deadline = lobby.loop.schedule(nanos, () -> {
+            if (stage instanceof Reading && meter.hasWaited()) {
+                refuse(Rejection.overloaded());
+                drain();
+            } else {
+                socket.close();
+            }
+        });
     }
 }

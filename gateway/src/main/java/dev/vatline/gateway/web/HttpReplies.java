@@ -59,17 +59,18 @@ final class HttpReplies {
 
     /** Never fails. */
     static CompletionStage<HttpReply> ask(WebRoutes.Route route, Request request) {
+        boolean isKeyed = request.header(Request.KEY_HEADER) != null;
         try {
-            return route.handler().handle(request).exceptionally(HttpReplies::of);
+            return route.handler().handle(request).exceptionally(failure -> of(failure, isKeyed));
         } catch (RuntimeException failure) {
-            return of(failure).now();
+            return of(failure, isKeyed).now();
         }
     }
 
-    static HttpReply.Content of(Throwable failure) {
+    static HttpReply.Content of(Throwable failure, boolean isKeyed) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         if (cause instanceof Rejection rejection) {
-            return rejection.reply();
+            return (isKeyed ? rejection.ofKeyed() : rejection).reply();
         }
         LOG.error("A web request met an error", failure);
         return new Rejection(500, "InternalError", "the node's log has the cause").reply();

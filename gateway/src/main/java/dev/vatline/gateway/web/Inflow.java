@@ -1,68 +1,161 @@
 package dev.vatline.gateway.web;
 
+import dev.vatline.platform.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 
 /**
- * Bounds the memory of the large messages that one loop is receiving. Past the limit only the oldest is read on, so they
- * take turns and none is refused. Small messages never wait.
+ * Bounds the memory of the messages that one loop is receiving, and of the bodies that it has not passed on. Past the limit
+ * only the oldest is read on, so they take turns. Small messages have a limit of their own, and tiny ones never wait.
  */
-final class Inflow {
+public final class Inflow {
+    private static final int TINY_BYTES = 4 << 10;
     private static final int SMALL_BYTES = 128 << 10;
 
-    private final long limitBytes;
-    private final SequencedSet<Meter> large = new LinkedHashSet<>();
-    private long largeBytes;
+    /** Other loops make room too, and tell nobody. */
+    private static final long RETRY_NANOS = 20_000_000;
 
-    Inflow(long limitBytes) {
+    private final Loop loop;
+    private final long limitBytes;
+    private final UnsavedMessages unsaved;
+    private final Pool small = new Pool();
+    private final Pool large = new Pool();
+    private final Map<Meter, ChannelHandlerContext> delayed = new LinkedHashMap<>();
+    private boolean willRetry;
+
+    Inflow(Loop loop, long limitBytes, UnsavedMessages unsaved) {
+        this.loop = loop;
         this.limitBytes = limitBytes;
+        this.unsaved = unsaved;
+    }
+
+    private void retry() {
+        for (Meter meter : List.copyOf(delayed.keySet())) {
+            ChannelHandlerContext context = meter.mayRead() ? delayed.remove(meter) : null;
+            if (context != null) {
+                context.read();
+            }
+        }
+    }
+
+    private void retryLater() {
+        if (!willRetry && !delayed.isEmpty()) {
+            willRetry = true;
+            loop.schedule(RETRY_NANOS, () -> {
+                willRetry = false;
+                retry();
+                retryLater();
+            });
+        }
+    }
+
+    private final class Pool {
+        private final SequencedMap<Meter, Long> members = new LinkedHashMap<>();
+        private long totalBytes;
+
+        void set(Meter meter, long bytes) {
+            Long before = members.put(meter, bytes);
+            totalBytes += bytes - (before == null ? 0 : before);
+        }
+
+        boolean remove(Meter meter) {
+            Long before = members.remove(meter);
+            totalBytes -= before == null ? 0 : before;
+            return before != null;
+        }
+
+        boolean admits(Meter meter) {
+            return totalBytes <= limitBytes || meter.equals(members.firstEntry().getKey());
+        }
     }
 
     /** Counts what one connection has read of its present message. */
-    final class Meter extends ChannelDuplexHandler {
+    public final class Meter extends ChannelDuplexHandler {
+        private final BooleanSupplier isStranger;
         private long bytes;
-        private @Nullable ChannelHandlerContext delayed;
+        private long allBytes;
+        private boolean isCounted;
+        private boolean hasWaited;
+
+        /** A stranger can send little, and must not be able to make others wait. */
+        Meter(BooleanSupplier isStranger) {
+            this.isStranger = isStranger;
+        }
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             int more = message instanceof ByteBuf buffer ? buffer.readableBytes() : 0;
             bytes += more;
-            if (bytes > SMALL_BYTES) {
-                largeBytes += large.add(this) ? bytes : more;
+            allBytes += more;
+            if (bytes > TINY_BYTES && !isStranger.getAsBoolean()) {
+                isCounted = true;
+                small.set(this, Math.min(bytes, SMALL_BYTES));
+                if (bytes > SMALL_BYTES) {
+                    large.set(this, bytes);
+                }
             }
             context.fireChannelRead(message);
         }
 
         @Override
         public void read(ChannelHandlerContext context) {
-            if (bytes <= SMALL_BYTES || largeBytes <= limitBytes || equals(large.getFirst())) {
+            if (mayRead()) {
+                delayed.remove(this);
                 context.read();
             } else {
-                delayed = context;
+                hasWaited = true;
+                delayed.put(this, context);
+                retryLater();
             }
         }
 
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
-            delayed = null;
+            delayed.remove(this);
             finishMessage();
         }
 
+        /** All that the connection has read. */
+        public long allBytes() {
+            return allBytes;
+        }
+
+        /** Whether the node has stopped reading it, for want of memory. */
+        public boolean isDelayed() {
+            return delayed.containsKey(this);
+        }
+
+        /** Opens the count of what it has read and the cluster has not saved. */
+        public UnsavedMessages.Account openAccount() {
+            return unsaved.new Account();
+        }
+
+        /** Whether its present message has been delayed. */
+        boolean hasWaited() {
+            return hasWaited;
+        }
+
+        /** Whether its message takes room that another connection is waiting for. */
+        boolean isInTheWay() {
+            return isCounted && delayed.size() > (isDelayed() ? 1 : 0);
+        }
+
         void finishMessage() {
-            long freed = bytes;
             bytes = 0;
-            if (large.remove(this)) {
-                largeBytes -= freed;
+            isCounted = false;
+            hasWaited = false;
+            large.remove(this);
+            if (small.remove(this) && !delayed.isEmpty()) {
                 retry();
-                List.copyOf(large).forEach(Meter::retry);
             }
         }
 
@@ -71,20 +164,23 @@ final class Inflow {
             return new ChannelInboundHandlerAdapter() {
                 @Override
                 public void channelRead(ChannelHandlerContext context, Object frame) {
-                    if (frame instanceof TextWebSocketFrame || bytes <= SMALL_BYTES) {
+                    boolean isWhole = frame instanceof TextWebSocketFrame || bytes <= SMALL_BYTES;
+                    // Its account must have it before others are let in.
+                    context.fireChannelRead(frame);
+                    if (isWhole) {
                         finishMessage();
                     }
-                    context.fireChannelRead(frame);
                 }
             };
         }
 
-        private void retry() {
-            ChannelHandlerContext context = delayed;
-            delayed = null;
-            if (context != null) {
-                read(context);
+        private boolean mayRead() {
+            if (!isCounted) {
+                return true;
             }
+            return bytes > SMALL_BYTES
+                    ? unsaved.hasRoomForLarge() && large.admits(this)
+                    : unsaved.hasRoomForSmall() && small.admits(this);
         }
     }
 }

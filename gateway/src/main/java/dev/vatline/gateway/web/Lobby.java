@@ -32,12 +32,13 @@ final class Lobby {
     private final Inflow inflow;
     private int admitted;
 
-    Lobby(WebPort.Site site, WebRoutes routes, @Nullable SslContext tls, NettyLoop loop) {
+    Lobby(WebPort.Site site, WebRoutes routes, @Nullable SslContext tls, NettyLoop loop, UnsavedMessages unsaved) {
         this.node = site.node();
         this.routes = routes;
         this.tls = tls;
         this.loop = loop;
-        inflow = new Inflow(Runtime.getRuntime().maxMemory() / 16 / site.web().threads());
+        inflow = new Inflow(
+                loop, Runtime.getRuntime().maxMemory() / 16 / site.web().threads(), unsaved);
         mostStrangers = Math.ceilDiv(MOST_STRANGERS, site.web().threads());
         mostAdmitted = Math.ceilDiv(site.web().maxConnections(), site.web().threads());
     }
@@ -56,7 +57,7 @@ final class Lobby {
                 .setMaxInitialLineLength(LINE_BYTES)
                 .setMaxHeaderSize(HEADER_BYTES)
                 .setMaxChunkSize(1 << 20);
-        Inflow.Meter meter = inflow.new Meter();
+        Inflow.Meter meter = inflow.new Meter(() -> isStranger(socket));
         socket.pipeline().addLast(meter, new HttpServerCodec(limits), new Exchanges(this, socket, meter));
         var _ = loop.eventLoop().register(socket);
     }

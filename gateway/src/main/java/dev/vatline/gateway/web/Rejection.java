@@ -9,11 +9,36 @@ import tools.jackson.core.json.JsonFactory;
 public final class Rejection extends RuntimeException {
     private final int status;
     private final String type;
+    private final boolean mayHaveRun;
 
     public Rejection(int status, String type, String message) {
+        this(status, type, message, false);
+    }
+
+    private Rejection(int status, String type, String message, boolean mayHaveRun) {
         super(message, null, false, false);
         this.status = status;
         this.type = type;
+        this.mayHaveRun = mayHaveRun;
+    }
+
+    public static Rejection overloaded() {
+        return new Rejection(503, "Overloaded", "this node has no memory for more requests that wait: try again later");
+    }
+
+    /** For a request with a ticket that has not been checked. It may be a copy, which its sender knows nothing of. */
+    public Rejection ofPossibleCopy() {
+        return isPassing() ? new Rejection(502, type, getMessage() + ". An earlier copy may have run", true) : this;
+    }
+
+    /** For a request with an idempotency key. This attempt did not run, and an earlier one may have. */
+    Rejection ofKeyed() {
+        return isPassing() ? new Rejection(status, type, String.valueOf(getMessage()), true) : this;
+    }
+
+    /** Whether the same request may have been accepted at another time or node. */
+    private boolean isPassing() {
+        return status == 401 || status == 503;
     }
 
     HttpReply.Content reply() {
@@ -21,6 +46,9 @@ public final class Rejection extends RuntimeException {
         try (JsonGenerator out = new JsonFactory().createGenerator(ObjectWriteContext.empty(), body)) {
             out.writeStartObject().writeObjectPropertyStart("error");
             out.writeStringProperty("type", type).writeStringProperty("message", getMessage());
+            if (mayHaveRun) {
+                out.writeStringProperty("certainty", "UNKNOWN");
+            }
             out.writeEndObject().writeEndObject().writeRaw('\n');
         }
         HttpReply.Content reply = HttpReply.of(status, HttpReply.JSON, body.toByteArray());

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +15,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bearer null on a route that is open to anyone
  * @param socket closes if the caller goes away
+ * @param answered completes on the loop, once the answer has left or never will
  */
 public record Request(
         HttpRequest head,
         QueryStringDecoder target,
-        byte[] body,
+        Body body,
         @Nullable Bearer bearer,
         NettyLoop loop,
-        Channel socket) {
+        Channel socket,
+        CompletionStage<?> answered) {
+    public static final String KEY_HEADER = "idempotency-key";
+    public static final String TICKET_PARAMETER = "ticket";
+
     /** A secret that the node accepted, and the token that it belongs to. */
     public record Bearer(Token token, String secret) {
         @Override
@@ -41,6 +47,10 @@ public record Request(
 
     public @Nullable String header(String name) {
         return head.headers().get(name);
+    }
+
+    public Inflow.Meter meter() {
+        return socket.pipeline().get(Inflow.Meter.class);
     }
 
     /** Only on a route that needs a token. */

@@ -35,8 +35,9 @@ public abstract class WebServer implements WebPort.Server {
                 WebRoutes routes = new WebRoutes();
                 addRoutes(routes, site);
                 SslContext tls = site.tls().get();
+                var unsaved = new UnsavedMessages(Runtime.getRuntime().maxMemory() / 16);
                 lobbies.complete(loops.stream()
-                        .map(loop -> new Lobby(site, routes, tls, loop))
+                        .map(loop -> new Lobby(site, routes, tls, loop, unsaved))
                         .toList());
             } catch (RuntimeException failure) {
                 LOG.error("The web port cannot start", failure);

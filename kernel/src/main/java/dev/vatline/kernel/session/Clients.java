@@ -1,5 +1,6 @@
 package dev.vatline.kernel.session;
 
+import dev.vatline.base.Decoder;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.base.Part;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Clients {
     /** A client that leaves has heard all that it was waiting for, so it need not be given every result. */
     private static final int FAREWELL_BYTES = 64 << 10;
+
+    /** The memory that a packet's acts may take, beside their values. */
+    private static final int ACTS_BYTES = 16 << 20;
 
     private static final ToClient.Ended TAKEN_OVER =
             new ToClient.Ended(Cause.TAKEN_OVER, "another process has taken the session over");
@@ -66,7 +70,8 @@ public final class Clients {
             attachment.parts.add(part);
             return;
         }
-        for (FromClient message : FromClient.decode(attachment.parts.open(packet))) {
+        Decoder in = attachment.parts.open(packet).spendingAtMost((long) requests.mostBytes() + ACTS_BYTES);
+        for (FromClient message : FromClient.decode(in)) {
             if (!attachment.isOver) {
                 receive(attachment, message);
             }

@@ -42,7 +42,7 @@ public final class Recorder implements Observer {
     public @Nullable Trace requested(String session, @Nullable Trace offered) {
         batch.requests++;
         // W3C has a trace id of zeros ignored, and collectors refuse it.
-        Trace given = offered == null || (offered.traceHigh() | offered.traceLow()) == 0 ? null : offered;
+        Trace given = offered == null || (offered.traceHigh() | offered.traceLow()) == 0 ? null : offered.atStart();
         Trace trace = given == null ? tracer.sample() : given;
         BatchCounts.Draft draft = trace == null ? null : open(trace);
         if (draft == null) {
@@ -55,7 +55,7 @@ public final class Recorder implements Observer {
 
     @Override
     public @Nullable Trace turnStarted(@Nullable Trace trace, long[] via, long result) {
-        if (trace == null || trace.depth() >= MAX_DEPTH) {
+        if (trace == null || !trace.isShallowerThan(MAX_DEPTH)) {
             return null;
         }
         running = open(trace);

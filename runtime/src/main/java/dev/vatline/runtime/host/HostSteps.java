@@ -22,6 +22,8 @@ interface HostSteps {
 
     Promise<Directory.Entry> auditMove(HostAuditLog.Key entry, Promise<Directory.Entry> result);
 
+    void keyAnswered(KeyedCalls.Key key);
+
     void forgetKey(KeyedCalls.Key key);
 
     void forgetTicket(long number);

@@ -95,11 +95,20 @@ public final class SystemObject extends Reception {
     public Promise<Keyed> callUnlessKnown(
             KeyedCalls.Key key, String fingerprint, Remote target, List<Packed> messages) {
         requireHost();
-        if (!keyedCalls.containsKey(key)) {
+        boolean isNew = !keyedCalls.containsKey(key);
+        if (isNew) {
             lostKeys().requireNewKey(key.key());
-            after(hosts.keyLifetime()).forgetKey(key);
         }
-        return Promise.of(new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages));
+        Keyed keyed = new KeyedCalls(keyedCalls, hosts.scope()).call(key, fingerprint, target, messages);
+        if (isNew) {
+            after(keyed.last()).keyAnswered(key);
+        }
+        return Promise.of(keyed);
+    }
+
+    @Override
+    public void keyAnswered(KeyedCalls.Key key) {
+        after(hosts.keyLifetime()).forgetKey(key);
     }
 
     @Override
@@ -157,7 +166,13 @@ public final class SystemObject extends Reception {
 
     @Override
     public void forgetKey(KeyedCalls.Key key) {
-        keyedCalls.remove(key);
+        KeyedCalls.First first = keyedCalls.get(key);
+        if (first != null && !first.result().isSettled()) {
+            // Formats 1 and 2 set this timer when the request came.
+            after(first.result()).keyAnswered(key);
+        } else {
+            keyedCalls.remove(key);
+        }
     }
 
     @Override

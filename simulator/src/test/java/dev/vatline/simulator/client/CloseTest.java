@@ -1,11 +1,17 @@
 package dev.vatline.simulator.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.api.Failure;
+import dev.vatline.base.Limits;
 import dev.vatline.client.Client;
 import dev.vatline.simulator.SimulatedClient;
 import dev.vatline.simulator.SimulatedNode;
 import dev.vatline.simulator.World;
+import dev.vatline.values.NameHandle;
+import dev.vatline.values.References;
+import dev.vatline.wire.Value;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -88,5 +94,43 @@ class CloseTest {
         world.heal();
         world.skip(Duration.ofMinutes(21));
         assertThat(world.census().sessions()).isZero();
+    }
+
+    /** A one-way call has no result, so a close that returns is the only sign that it was saved. */
+    @Test
+    void theFirstCloseSaysThatSendsWereLostAlsoIfTheSessionHadEnded() {
+        SimulatedClient process = world.clientProcess("old", "east", options -> options.named("teller"));
+        Client old = process.client();
+        Desk desk = ClientTestBase.desk(old, "desk", 1);
+        var cut = world.network()
+                .partition(
+                        List.of(process.host()),
+                        world.nodes().stream().map(SimulatedNode::host).toList());
+        desk.tell(1);
+        world.clientProcess("standby", "east", options -> options.named("teller"))
+                .client()
+                .kernel();
+        cut.mend();
+        world.await(old.ended());
+
+        ClientTestBase.assertFails(old::close, Failure.Certainty.UNKNOWN, "NotSaved");
+        old.close();
+    }
+
+    @Test
+    void closeSaysThatAOneWayCallWasRefusedUnlessTheProgramHasHeard() {
+        Client unaware = withRefusedCall("first");
+        Client aware = withRefusedCall("second");
+        assertThatThrownBy(aware::awaitSaved).isInstanceOf(Failure.class);
+
+        ClientTestBase.assertFails(unaware::close, Failure.Certainty.UNKNOWN, "NotSaved");
+        aware.close();
+    }
+
+    private Client withRefusedCall(String vat) {
+        Client client = world.client("east");
+        NameHandle desk = References.handleOf(ClientTestBase.desk(client, vat, 1));
+        desk.scope().tell(desk, new Value(new byte[Limits.VALUE_BYTES + 1], Value.EMPTY.references()));
+        return client;
     }
 }

@@ -1,6 +1,7 @@
 package dev.vatline.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.vatline.api.Blueprint;
 import dev.vatline.api.Refusal;
@@ -180,7 +181,7 @@ final class Stage {
         assertThat(mistakes).as("errors in scripts").isEmpty();
         together(() -> actors.values().forEach(actor -> actor.does(Turn::forgetEverything)));
         world.assertTablesEmpty();
-        clients.values().forEach(Client::close);
+        clients.values().forEach(Stage::close);
         actors.values().stream().filter(actor -> !actor.isClient()).forEach(actor -> director.end(actor.name()));
         director.close();
         world.assertTablesEmpty();
@@ -233,6 +234,15 @@ final class Stage {
 
     Turn.Question script(int number) {
         return scripts.get(number);
+    }
+
+    /** A client that was cut has lost its last sends, and says so. */
+    private static void close(Client client) {
+        if (client.ended().isDone() && client.ended().join().type().equals("ConnectionCut")) {
+            assertThatThrownBy(client::close).hasMessageContaining("NotSaved");
+        } else {
+            client.close();
+        }
     }
 
     private Thing inside(String name, int kernel) {

@@ -77,7 +77,8 @@ public sealed interface FromClient {
     }
 
     static List<FromClient> decode(Decoder packet) {
-        return packet.whole(in -> in.list(FromClient::read));
+        var quota = new PacketQuota();
+        return packet.whole(in -> in.list(from -> read(from, quota)));
     }
 
     private void write(Encoder out) {
@@ -103,14 +104,18 @@ public sealed interface FromClient {
         }
     }
 
-    private static FromClient read(Decoder in) {
+    private static FromClient read(Decoder in, PacketQuota quota) {
+        quota.takeMessage();
         int tag = in.tag();
         return switch (tag) {
             case 0 -> new Attach(in.text(), in.flag(), in.number(), in.flag(), in.number());
             case 1 ->
                 new Request(
                         in.number(),
-                        in.list(ClientActs::read),
+                        in.list(from -> {
+                            quota.takeAct();
+                            return ClientActs.read(from);
+                        }),
                         in.optional(from -> new Once(from.text(), from.name(), Fingerprint.read(from))),
                         in.optional(Trace::read));
             case 2 -> new Acknowledge(in.number());

@@ -1,0 +1,55 @@
+package dev.vatline.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CallbackThreadTest {
+    private static final int CALLBACKS = 200;
+
+    private final CallbackThread callbacks = new CallbackThread();
+
+    @Test
+    void laterCallbacksStayInOrderAfterOneHasWaitedForAFuture() throws InterruptedException {
+        var answer = new CompletableFuture<Void>();
+        List<Integer> steps = new CopyOnWriteArrayList<>();
+        var done = new CountDownLatch(CALLBACKS);
+        callbacks.execute(answer::join);
+        for (int index = 0; index < CALLBACKS; index++) {
+            int number = index;
+            callbacks.execute(() -> {
+                steps.add(2 * number);
+                answer.complete(null);
+                LockSupport.parkNanos(100_000);
+                steps.add(2 * number + 1);
+                done.countDown();
+            });
+        }
+        done.await();
+
+        assertThat(steps).isEqualTo(IntStream.range(0, 2 * CALLBACKS).boxed().toList());
+    }
+
+    @Test
+    void eachCallbackCanWaitForTheNext() {
+        List<CompletableFuture<Void>> done = IntStream.range(0, 20)
+                .mapToObj(_ -> new CompletableFuture<Void>())
+                .toList();
+        for (int index = 0; index < done.size(); index++) {
+            int number = index;
+            callbacks.execute(() -> {
+                done.stream().skip(number + 1L).findFirst().ifPresent(CompletableFuture::join);
+                done.get(number).complete(null);
+            });
+        }
+        done.getFirst().join();
+
+        assertThat(done).allMatch(CompletableFuture::isDone);
+    }
+}
