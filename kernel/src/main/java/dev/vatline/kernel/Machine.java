@@ -239,7 +239,7 @@ final class Machine implements Kernel {
                 entries.unresolved(),
                 entries.settled(),
                 entries.objects(),
-                store.size(Space.TICKETS),
+                store.size(Space.TICKETS) + store.size(Space.WATCHERS),
                 store.size(Space.SEAMS),
                 store.size(Space.CONTINUATIONS),
                 store.size(Space.INBOXES)

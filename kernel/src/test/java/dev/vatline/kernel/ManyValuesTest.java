@@ -21,7 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+
 
 /** Small turns that stand for many saved values. No batch may read or write them all. */
 class ManyValuesTest {
@@ -112,7 +112,7 @@ class ManyValuesTest {
     }
 
     @Test
-    @ExpectedToFail("a move copies every row that a turn has touched, with its value, in one batch")
+    
     void aMoveFailsIfOneTurnTouchesMoreThanCanBeCopiedAtOnce() {
         script.on("more", play -> {
             LongStream pages =
@@ -133,9 +133,7 @@ class ManyValuesTest {
 
         measure(client.call(ann, value("count")));
 
-        if (client.await(move) instanceof Outcome.Data) {
-            client.await(script.move(ann, 0, 1));
-        }
+        assertThat(errorOf(client.await(move))).isEqualTo("MoveFailed");
         assertThat(script.seen).containsExactly("counted");
         assertThat(largestBatchBytes).isLessThan(MOST_BATCH_BYTES);
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.frame;
 
+import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 
@@ -16,7 +17,9 @@ public sealed interface Frame
                 Frame.Credit,
                 Frame.Unseen,
                 Frame.Stranded,
-                Frame.Renew {
+                Frame.Renew,
+                Frame.Inquiry,
+                Frame.Retired {
     /** Adds to the count at the target's home, or subtracts. With no change, it only shrinks a fence. */
     record Count(long target, long change) implements Frame {}
 
@@ -87,6 +90,12 @@ public sealed interface Frame
     /** Waits for its fence like any other, and passes even if that names a stranded frame. So it gives a clean fence. */
     record Renew(long target) implements Frame {}
 
+    /** Asks a home which of some promises have retired, for the sake of one of {@code kernel}'s entries. */
+    record Inquiry(int kernel, long holder, long promise, long[] promises) implements Frame {}
+
+    /** Answers an {@link Inquiry}: nobody holds these promises unresolved, or ever will. */
+    record Retired(long holder, long promise, long[] promises) implements Frame {}
+
     default void write(Encoder out) {
         switch (this) {
             case Call call -> call.writeFields(out.tag(0));
@@ -109,6 +118,8 @@ public sealed interface Frame
             case Resolve resolve -> resolve.resolution.write(out.tag(6).name(resolve.target));
             case Stranded(long position) -> out.tag(16).name(position);
             case Renew(long target) -> out.tag(17).name(target);
+            case Inquiry it -> out.tag(24).number(it.kernel).name(it.holder).name(it.promise).names(it.promises);
+            case Retired it -> out.tag(25).name(it.holder).name(it.promise).names(it.promises);
             case Credit(Charge charge, boolean isBehind) -> {
                 charge.write(out.tag(7));
                 out.flag(isBehind);
@@ -137,6 +148,8 @@ public sealed interface Frame
             case 8 -> new Unseen(in.name(), in.flag(), in.names());
             case 16 -> new Stranded(in.name());
             case 17 -> new Renew(in.name());
+            case 24 -> new Inquiry(in.below(Names.MAX_KERNELS), in.name(), in.name(), in.names());
+            case 25 -> new Retired(in.name(), in.name(), in.names());
             default -> throw Decoder.unknown("frame", tag);
         };
     }

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.move;
 
+import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.VatMove;
 import dev.vatline.kernel.frame.MergeStage;
@@ -138,6 +139,8 @@ public final class Leaving {
                             : "kernel " + peeked.target + " does not answer");
         } else if (peeked.canBeGivenUp() && peeked.sentBytes - peeked.confirmedBytes > MOST_UNCONFIRMED_BYTES) {
             giveUp(edit(peeked), "it writes faster than its rows can be copied");
+        } else if (peeked.phase == Phase.COPYING && rows.changedValueBytes(peeked.vat) > Limits.PACKET_BYTES) {
+            giveUp(edit(peeked), "one of its turns has touched more saved values than can be copied at once");
         } else if (dueMillis(peeked) <= nowMillis) {
             MoveOut move = edit(peeked);
             switch (move.phase) {

@@ -96,7 +96,7 @@ public final class Entry {
 
     /** Whether it has settled to an object by way of promises that other vats may hold. */
     public boolean isThroughOthers() {
-        return outcome instanceof Outcome.Reference && via.length > (Via.contains(via, handle.name) ? 1 : 0);
+        return outcome instanceof Outcome.Reference && Via.count(via) > (Via.contains(via, handle.name) ? 1 : 0);
     }
 
     /** Whether it has failed, and its holder has yet to look. */

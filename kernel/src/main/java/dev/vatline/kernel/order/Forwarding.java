@@ -121,6 +121,9 @@ public final class Forwarding {
             forward(close.target(), place, close);
         } else if (isCancelled) {
             places.probe(place);
+        } else if (Names.isPromise(close.ticket())) {
+            // This is the maker's own watcher, which is still inside the call.
+            place.cancelledTicket = close.ticket();
         }
         places.tend(close.target(), place);
     }
@@ -169,7 +172,7 @@ public final class Forwarding {
             replies.reject(call, place.value instanceof Outcome.Failure failure ? failure : Errors.notCallable());
         } else if (call.lineage().closesRing(place.lineage)) {
             replies.reject(call, Errors.waitsForItself());
-        } else if (via.length > Limits.PATH_PROMISES) {
+        } else if (Via.count(via) > Limits.PATH_PROMISES) {
             replies.reject(call, Errors.pathTooLong());
         } else {
             handles.steer(place.forwarder);
@@ -189,7 +192,7 @@ public final class Forwarding {
         long[] via = pass(promise, place, arrived.via());
         Watcher watcher = arrived.past(place.ran).through(via);
         Handle next = place.forwarder;
-        boolean isTooLong = via.length > Limits.PATH_PROMISES;
+        boolean isTooLong = Via.count(via) > Limits.PATH_PROMISES;
         if (next != null && Names.isPromise(next.name) && !isTooLong) {
             Frame onward = new Frame.Watch(next.name, false, watcher);
             handles.emit(next, watcher.isProbe() ? Handles.Order.LAZY : Handles.Order.ASIDE, onward);
@@ -215,6 +218,6 @@ public final class Forwarding {
         if (Via.contains(via, promise)) {
             places.breakCycle(place);
         }
-        return Via.join(Via.join(via, new long[] {promise}), place.via);
+        return Via.join(Via.join(via, Via.of(promise, store.kernel())), place.via);
     }
 }

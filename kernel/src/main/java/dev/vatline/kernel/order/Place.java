@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.kernel.frame.Lineage;
@@ -64,6 +65,12 @@ final class Place {
     @Nullable
     Halt halt;
 
+    /** The ticket of the watcher inside its call, if that has been cancelled. */
+    long cancelledTicket = Names.NONE;
+
+    /** If a call has returned it: how many such rounds have led here. See {@link StepResults}. */
+    int tailCalls;
+
     Place(boolean isHidden, Lineage lineage) {
         this.isHidden = isHidden;
         this.lineage = lineage;
@@ -92,6 +99,9 @@ final class Place {
                 .number(heldBytes)
                 .number(convoy)
                 .optional(halt, Halt::write);
+        if (cancelledTicket != Names.NONE || tailCalls > 0) {
+            out.name(cancelledTicket).number(tailCalls);
+        }
     }
 
     static Place read(Decoder in) {
@@ -109,6 +119,10 @@ final class Place {
         place.heldBytes = in.number();
         place.convoy = in.count();
         place.halt = in.optional(Halt::read);
+        if (in.remaining() > 0) {
+            place.cancelledTicket = in.name();
+            place.tailCalls = in.count();
+        }
         return place;
     }
 }

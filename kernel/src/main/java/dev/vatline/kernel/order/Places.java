@@ -118,6 +118,11 @@ public final class Places {
     }
 
     @Nullable
+    Place peek(long promise) {
+        return places.peek(promise, 0);
+    }
+
+    @Nullable
     Place edit(long promise) {
         return places.edit(promise, 0);
     }

@@ -25,6 +25,7 @@ public final class Protocol {
     public final Transit transit;
     final Packing packing;
     public final UnseenResults unseen;
+    final Pruning pruning;
     public final Shortening shortening;
     public final Adoption adoption;
     public final Retirement retirement;
@@ -33,6 +34,7 @@ public final class Protocol {
     public final Connections connections;
     public final Forwarding forwarding;
     public final Sending sending;
+    public final StepResults stepResults;
     public final LostFrames lostFrames;
     public final Handover handover;
     final Detours detours;
@@ -67,7 +69,8 @@ public final class Protocol {
         transit = new Transit(store, handles);
         unseen = new UnseenResults(handles, failures);
         packing = new Packing(store, handles, clists, transit, unseen);
-        shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen);
+        pruning = new Pruning(store, links, successors, homes, clists);
+        shortening = new Shortening(exports, handles, clists, transit, mailboxes, unseen, pruning);
         Loops loops = new Loops(clists);
         adoption = new Adoption(store, links, handles, clists, transit, shortening, loops);
         retirement =
@@ -80,6 +83,7 @@ public final class Protocol {
         forwarding =
                 new Forwarding(store, agenda, alarms, links, handles, transit, packing, places, replies, relay, unseen);
         sending = new Sending(store.kernel(), this, relay);
+        stepResults = new StepResults(store.kernel(), exports, places);
         lostFrames = new LostFrames(links, transit, places, replies);
         handover = new Handover(links, homes, transit, relay);
         detours = new Detours(store.kernel(), gate, this, relay);

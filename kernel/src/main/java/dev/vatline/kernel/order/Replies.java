@@ -48,9 +48,18 @@ public final class Replies {
         this.failures = failures;
     }
 
-    /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. */
+    /** The same reply, or {@link Reply#NONE} if everyone who held its place has let it go. It has no watcher if the caller has. */
     public Reply stillWanted(Reply reply) {
-        return reply.place() != Names.NONE && places.removeIfUnwanted(reply.place()) ? Reply.NONE : reply;
+        if (reply.place() == Names.NONE) {
+            return reply;
+        }
+        Place place = places.peek(reply.place());
+        if (place == null || places.removeIfUnwanted(reply.place())) {
+            return Reply.NONE;
+        }
+        return reply.watcher() != null && reply.watcher().ticket() == place.cancelledTicket
+                ? new Reply(reply.place(), reply.isHidden(), reply.tailCalls(), null)
+                : reply;
     }
 
     /** Ends a call that will never be delivered. */
@@ -95,6 +104,10 @@ public final class Replies {
         Watcher watcher = wanted.watcher();
         if (known.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)) {
             watcher = wanted.equals(Reply.NONE) ? operator() : watcher;
+            Place returned = places.edit(name);
+            if (returned != null) {
+                returned.tailCalls = Math.max(returned.tailCalls, wanted.tailCalls() + 1);
+            }
             if (watcher != null) {
                 Frame watch = new Frame.Watch(name, false, watcher.past(true));
                 handles.emit(clists.use(vat, name).handle, Handles.Order.ASIDE, watch);
@@ -127,9 +140,12 @@ public final class Replies {
         return true;
     }
 
-    /** Watches a result that nobody else does. The system vat's own watchers have promises as their tickets. */
+    /**
+     * Watches a result that nobody else does. All have one ticket, so one stands for all in a place. The system vat's own
+     * watchers have promises as their tickets.
+     */
     private Watcher operator() {
-        return Watcher.of(store.kernel(), Names.systemVat(store.kernel()), store.fresh(Names.Kind.RECORD));
+        return Watcher.of(store.kernel(), Names.systemVat(store.kernel()), Names.systemVat(store.kernel()));
     }
 
     /** Packs an outcome for a place in this kernel, which must take it within this step. */

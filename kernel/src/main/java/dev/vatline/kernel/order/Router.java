@@ -42,6 +42,7 @@ public final class Router {
     private final LostFrames lostFrames;
     private final Abandonments abandonments;
     private final Successors successors;
+    private final Pruning pruning;
     private long anomalies;
 
     Router(
@@ -73,6 +74,7 @@ public final class Router {
         this.lostFrames = protocol.lostFrames;
         this.abandonments = protocol.abandonments;
         this.successors = protocol.successors;
+        this.pruning = protocol.pruning;
     }
 
     /** Takes a packet, which is final if it can no longer be taken back. */
@@ -162,6 +164,8 @@ public final class Router {
             case Frame.Unseen unseen -> atPlace(unseen.target(), place -> forwarding.unseen(unseen, place));
             case Frame.Splice _, Frame.Renew _ -> {}
             case Frame.Stranded(long position) -> abandonments.strand(Position.sender(envelope.position()), position);
+            case Frame.Inquiry inquiry -> pruning.answer(inquiry);
+            case Frame.Retired retired -> pruning.hear(retired);
             case null -> {}
             case Frame.Resolved resolved -> resolved(resolved, isCertain);
             case Frame.Resolve resolve -> resolve(resolve);

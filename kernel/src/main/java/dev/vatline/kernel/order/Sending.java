@@ -35,8 +35,12 @@ public final class Sending {
         /** The sender only waits for it, so it needs no place and no count. */
         record Awaited(long promise) implements Result {}
 
-        /** The sender can call it and pass it. */
-        record Held(long promise) implements Result {}
+        /**
+         * The sender can call it and pass it.
+         *
+         * @param tailCalls as in {@link Reply}, if a step returns it
+         */
+        record Held(long promise, int tailCalls) implements Result {}
 
         /** The sender only returns it: a tail call. */
         record Returned(Reply reply) implements Result {}
@@ -124,7 +128,7 @@ public final class Sending {
             case Result.Unused _ -> relay.relay(draft, Reply.NONE, false);
             case Result.Returned(Reply reply) -> relay.relay(draft, reply, true);
             case Result.Awaited(long promise) -> post(vat, draft, result, promise, Names.NONE);
-            case Result.Held(long promise) -> post(vat, draft, result, promise, promise);
+            case Result.Held(long promise, int _) -> post(vat, draft, result, promise, promise);
         };
         if (name != target && position != Position.NONE) {
             entry.noteDirectCall(through, position);
@@ -235,7 +239,8 @@ public final class Sending {
     }
 
     private long post(long vat, Relay.Draft draft, Result result, long promise, long place) {
-        long position = relay.post(draft, new Reply(place, false, 0, Watcher.of(self, vat, promise)));
+        int tailCalls = result instanceof Result.Held held ? held.tailCalls : 0;
+        long position = relay.post(draft, new Reply(place, false, tailCalls, Watcher.of(self, vat, promise)));
         if (position == Position.NONE) {
             refuse(vat, result, relay.refusal(draft));
         } else if (place == Names.NONE) {
@@ -252,7 +257,7 @@ public final class Sending {
             case Result.Unused _ -> replies.fail(Reply.NONE, failure);
             case Result.Returned(Reply reply) -> replies.fail(reply, failure.asRan());
             case Result.Awaited(long promise) -> addBroken(vat, promise, failure);
-            case Result.Held(long promise) -> addBroken(vat, promise, failure);
+            case Result.Held(long promise, int _) -> addBroken(vat, promise, failure);
         }
     }
 

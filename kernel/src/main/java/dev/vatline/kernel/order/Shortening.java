@@ -1,5 +1,6 @@
 package dev.vatline.kernel.order;
 
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Frame;
 import dev.vatline.kernel.frame.Via;
@@ -16,14 +17,16 @@ public final class Shortening {
     private final Transit transit;
     private final Mailboxes mailboxes;
     private final UnseenResults unseen;
+    private final Pruning pruning;
 
-    public Shortening(
+    Shortening(
             Exports exports,
             Handles handles,
             CLists clists,
             Transit transit,
             Mailboxes mailboxes,
-            UnseenResults unseen) {
+            UnseenResults unseen, Pruning pruning) {
+        this.pruning = pruning;
         this.exports = exports;
         this.handles = handles;
         this.clists = clists;
@@ -36,7 +39,7 @@ public final class Shortening {
     public void settleVia(long vat, Call call) {
         long[] via = call.via();
         for (int i = 0; i < via.length; i++) {
-            Entry entry = clists.peek(vat, via[i]);
+            Entry entry = Names.isPromise(via[i]) ? clists.peek(vat, via[i]) : null;
             if (entry != null && entry.isUnresolved()) {
                 settle(
                         vat,
@@ -75,8 +78,8 @@ public final class Shortening {
                 && outcome instanceof Outcome.Reference(long target)
                 && exports.mayBeHere(target);
         entry.via = (entry.isShared || leadsHere) && !Via.contains(via, promise)
-                ? Via.join(new long[] {promise}, via)
-                : via;
+                ? Via.join(Via.of(promise, entry.handle.home), via) : via;
+        pruning.prune(holder, entry);
         clists.markSettled(holder, entry, outcome);
         if (entry.cut != null && outcome instanceof Outcome.Reference(long object)) {
             clists.use(holder, object).breakWith(entry.cut);

@@ -321,7 +321,7 @@ public final class Survey extends Tally {
             }
             case MoveFrame _ -> {}
             case Frame.Splice splice -> awaitBeforeRelease(splice.target(), envelope);
-            case Frame.Unseen _, Frame.Stranded _, Frame.Renew _ -> {}
+            case Frame.Unseen _, Frame.Inquiry _, Frame.Retired _, Frame.Stranded _, Frame.Renew _ -> {}
         }
     }
 

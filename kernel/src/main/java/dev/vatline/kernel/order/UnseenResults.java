@@ -81,7 +81,7 @@ public final class UnseenResults {
     void follow(Frame.Unseen unseen, Place place, long[] via) {
         Handle next = place.forwarder;
         if (place.value instanceof Outcome.Failure failure) {
-            if (!(unseen.mayRetry() && via.length == 1 && failures.addUndoneCall(unseen.target()))) {
+            if (!(unseen.mayRetry() && Via.count(via) == 1 && failures.addUndoneCall(unseen.target()))) {
                 failures.add(failure);
             }
         } else if (next != null && Names.isPromise(next.name)) {

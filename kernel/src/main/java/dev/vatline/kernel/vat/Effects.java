@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.order.StepResults;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Reply;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the acts of one turn or request, once {@link Rules} has passed them. */
 public final class Effects {
+    /** The promise that a step returns, and how many rounds have led to the step's own result. */
+    private record Returned(long promise, int tailCalls) {
+        static final Returned NOTHING = new Returned(Names.NONE, 0);
+    }
+
     private final Store store;
     private final Vats vats;
     private final Heap heap;
@@ -29,6 +35,7 @@ public final class Effects {
     private final Consumer<Act.MoveVat> moveVat;
     private final Exports exports;
     private final Sending sending;
+    private final StepResults stepResults;
 
     public Effects(
             Store store,
@@ -46,6 +53,7 @@ public final class Effects {
         this.parkedTurns = parkedTurns;
         this.exports = protocol.exports;
         this.sending = protocol.sending;
+        this.stepResults = protocol.stepResults;
     }
 
     /**
@@ -55,6 +63,36 @@ public final class Effects {
      * @return whether a tail call has taken it over
      */
     public boolean apply(Actor actor, List<Act> acts, Outcome outcome, @Nullable Reply reply) {
+        return apply(actor, acts, outcome, reply, Returned.NOTHING);
+    }
+
+    /** Applies the acts of a step, among which is the use of its result's resolver. */
+    void applyDeciding(Actor actor, List<Act> acts, long resolver) {
+        long result = promiseGivenTo(resolver, acts);
+        if (result != Names.NONE && stepResults.isDeep(resolver)) {
+            List<Act> others = acts.stream()
+                    .filter(act -> !(act instanceof Act.Resolve resolve && resolve.resolver() == resolver))
+                    .toList();
+            Outcome outcome = new Outcome.Reference(result);
+            if (new Uses(others, outcome, true).isOnlyReturned(result)) {
+                apply(actor, others, outcome, stepResults.handOver(resolver));
+                return;
+            }
+        }
+        Returned returned = result == Names.NONE ? Returned.NOTHING : new Returned(result, stepResults.tailCalls(resolver));
+        apply(actor, acts, Outcome.Data.NOTHING, null, returned);
+    }
+
+    private static long promiseGivenTo(long resolver, List<Act> acts) {
+        for (Act act : acts) {
+            if (act instanceof Act.Resolve resolve && resolve.resolver() == resolver) {
+                return resolve.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name) ? name : Names.NONE;
+            }
+        }
+        return Names.NONE;
+    }
+
+    private boolean apply(Actor actor, List<Act> acts, Outcome outcome, @Nullable Reply reply, Returned returned) {
         List<Act> messages = new ArrayList<>(acts.size());
         for (Act act : acts) {
             switch (act) {
@@ -68,7 +106,7 @@ public final class Effects {
             }
         }
         boolean hasTailCall =
-                !messages.isEmpty() && send(actor, messages, new Uses(acts, outcome, reply != null), reply);
+                !messages.isEmpty() && send(actor, messages, new Uses(acts, outcome, reply != null), reply, returned);
         for (Act act : acts) {
             if (act instanceof Act.OfVat ofVat) {
                 save(actor, ofVat);
@@ -78,7 +116,7 @@ public final class Effects {
     }
 
     /** Sends in order. Sends that follow each other, each on a result that has no other use, go as one chain. */
-    private boolean send(Actor actor, List<Act> messages, Uses uses, @Nullable Reply reply) {
+    private boolean send(Actor actor, List<Act> messages, Uses uses, @Nullable Reply reply, Returned returned) {
         boolean hasTailCall = false;
         for (int i = 0; i < messages.size(); i++) {
             if (!(messages.get(i) instanceof Act.Send first)) {
@@ -100,7 +138,7 @@ public final class Effects {
                 last = next;
                 i++;
             }
-            Sending.Result result = result(last.result(), uses, reply);
+            Sending.Result result = result(last.result(), uses, reply, returned);
             hasTailCall |= result instanceof Sending.Result.Returned;
             sending.send(actor, first.target(), chain, result);
         }
@@ -116,13 +154,13 @@ public final class Effects {
         }
     }
 
-    private static Sending.Result result(long promise, Uses uses, @Nullable Reply reply) {
+    private static Sending.Result result(long promise, Uses uses, @Nullable Reply reply, Returned returned) {
         if (promise == Names.NONE) {
             return new Sending.Result.Unused();
         }
         Uses.Use use = uses.of(promise);
         if (use.escapes || use.calls > 0 || (use.isReturned && use.isAwaited)) {
-            return new Sending.Result.Held(promise);
+            return new Sending.Result.Held(promise, promise == returned.promise ? returned.tailCalls : 0);
         }
         if (use.isReturned) {
             return new Sending.Result.Returned(Objects.requireNonNull(reply));

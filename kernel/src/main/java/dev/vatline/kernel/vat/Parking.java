@@ -130,7 +130,7 @@ public final class Parking {
     /** The promises that a stalled call came through, if it is still there. */
     public long[] via(long object, long index) {
         Call call = stalledCalls.peek(object, index);
-        return call == null ? Via.NONE : call.via();
+        return call == null ? Via.NONE : Via.promises(call.via());
     }
 
     /** Delivers a call to one of a program's objects, now or later. */
@@ -329,7 +329,16 @@ public final class Parking {
     }
 
     private boolean followsStalledStep(Vat vat, Call call) {
-        return awaited.size() > 0 && Arrays.stream(call.via()).anyMatch(name -> awaited.peek(vat.id, name) != null);
+        if (awaited.size() == 0) {
+            return false;
+        }
+        if (Via.contains(call.via(), Via.PRUNED)) {
+            // It may have come through any promise that has retired since it settled to the call's target.
+            Outcome target = new Outcome.Reference(call.target());
+            return Arrays.stream(awaited.minors(vat.id, 0, Integer.MAX_VALUE))
+                    .anyMatch(promise -> target.equals(protocol.clists.outcome(vat.id, promise)));
+        }
+        return Arrays.stream(call.via()).anyMatch(name -> awaited.peek(vat.id, name) != null);
     }
 
     private void pushStep(Vat vat, Stall stall, long id, Continuation step) {

@@ -1,5 +1,6 @@
 package dev.vatline.kernel.vat;
 
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
@@ -108,7 +109,7 @@ public final class Turns {
         byte[] grant = Names.isHost(call.target()) ? call.context().grant() : null;
         Watcher watcher = call.reply().watcher();
         Trace trace = observer.turnStarted(
-                call.context().trace(), call.via(), watcher == null ? Names.NONE : watcher.ticket());
+                call.context().trace(), Via.promises(call.via()), watcher == null ? Names.NONE : watcher.ticket());
         Actor actor = actor(vat, call, trace);
         meters.called();
         View view = new View(vat, actor, call.steps().first().value(), false, grant);
@@ -186,6 +187,10 @@ public final class Turns {
             if (entry != null) {
                 protocol.unseen.markResult(entry);
             }
+        }
+        if (turn.resolver() != Names.NONE && turn.outcome() instanceof Outcome.Data data && data.references().length == 0) {
+            effects.applyDeciding(actor, turn.acts(), turn.resolver());
+            return;
         }
         boolean hasTailCall = effects.apply(actor, turn.acts(), turn.outcome(), Reply.NONE);
         if (turn.outcome() instanceof Outcome.Failure failure && turn.resolver() != Names.NONE) {

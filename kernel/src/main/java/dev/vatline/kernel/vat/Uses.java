@@ -46,6 +46,12 @@ final class Uses {
         return Objects.requireNonNull(find(result));
     }
 
+    /** Whether a name is a result of this turn's, and has no other use than to be returned. */
+    boolean isOnlyReturned(long name) {
+        Use use = find(name);
+        return use != null && use.isReturned && use.calls == 0 && !use.isAwaited && !use.escapes;
+    }
+
     private @Nullable Use find(long name) {
         int index = results.indexOf(name);
         return index == NameIndex.ABSENT ? null : uses.get(index);

@@ -80,7 +80,9 @@ public final class Vats implements Mailboxes {
         return vats.peek(id, 0) != null;
     }
 
+    /** Mail may have been counted for it since its last slice, while it was stopped for a move. */
     public void remove(long id) {
+        runnableMail -= Objects.requireNonNullElse(backlogs.remove(id), 0L);
         vats.remove(id, 0);
     }
 

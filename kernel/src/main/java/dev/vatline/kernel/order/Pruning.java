@@ -1,0 +1,140 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Frame;
+import dev.vatline.kernel.frame.Via;
+import dev.vatline.kernel.store.Space;
+import dev.vatline.kernel.store.Store;
+import dev.vatline.kernel.stream.Fence;
+import dev.vatline.kernel.stream.Links;
+import dev.vatline.kernel.stream.Successors;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+
+/**
+ * Takes the promises that nobody holds any more out of long {@link Via} lists.
+ *
+ * <p>A pool is given back the promise that it lent a tool by, and lends that. So each round adds a name. A name is there so that
+ * a vat which holds it unresolved is told first. Once its place has retired there is no such vat, but only its home knows that.
+ */
+final class Pruning {
+    /** The start of a list is left alone, so ordinary ones cost nothing. */
+    private static final int KEPT_NAMES = 64;
+
+    private static final int LEAST_ASKED = 16;
+    private static final int REMEMBERED = 16_384;
+    private static final long ASK_AGAIN_MILLIS = 1_000;
+    private static final long RETIRED = Long.MAX_VALUE;
+
+    private final Store store;
+    private final Links links;
+    private final Successors successors;
+    private final Homes homes;
+    private final CLists clists;
+
+    /** When each promise's home may next be asked, or {@link #RETIRED}. What is forgotten is asked again. */
+    private final SequencedMap<Long, Long> known = new LinkedHashMap<>();
+
+    Pruning(Store store, Links links, Successors successors, Homes homes, CLists clists) {
+        this.store = store;
+        this.links = links;
+        this.successors = successors;
+        this.homes = homes;
+        this.clists = clists;
+    }
+
+    /** Shortens an entry's list as far as is known here, and asks about the rest. */
+    void prune(long holder, Entry entry) {
+        if (entry.via.length > KEPT_NAMES) {
+            entry.via = withoutRetired(entry.via);
+            ask(holder, entry);
+        }
+    }
+
+    void answer(Frame.Inquiry inquiry) {
+        long[] retired = Arrays.stream(inquiry.promises()).filter(this::lacksPlace).toArray();
+        if (retired.length > 0) {
+            links.post(inquiry.kernel(), Fence.NONE, true)
+                    .fill(new Frame.Retired(inquiry.holder(), inquiry.promise(), retired));
+        }
+    }
+
+    /** In a quick loop the entry has gone by now, and the next one gains. */
+    void hear(Frame.Retired answer) {
+        Arrays.stream(answer.promises()).forEach(promise -> remember(promise, RETIRED));
+        boolean isHere = Names.isPromise(answer.holder()) || homes.isHere(answer.holder());
+        Entry entry = isHere ? clists.edit(answer.holder(), answer.promise()) : null;
+        if (entry != null) {
+            entry.via = withoutRetired(entry.via);
+        }
+    }
+
+    private long[] withoutRetired(long[] via) {
+        long[] kept = new long[via.length];
+        int length = 0;
+        int index = 0;
+        while (index < via.length) {
+            if (index >= KEPT_NAMES && Via.hasHome(via, index) && isRetired(via[index], homeAt(via, index))) {
+                index += 2;
+            } else {
+                kept[length++] = via[index++];
+            }
+        }
+        if (length == via.length) {
+            return via;
+        }
+        if (kept[length - 1] != Via.PRUNED) {
+            kept[length++] = Via.PRUNED;
+        }
+        return Arrays.copyOf(kept, length);
+    }
+
+    private void ask(long holder, Entry entry) {
+        long[] via = entry.via;
+        Map<Integer, List<Long>> byHome = new TreeMap<>();
+        int unknown = 0;
+        for (int index = KEPT_NAMES; index < via.length; index++) {
+            if (Via.hasHome(via, index)
+                    && homeAt(via, index) != store.kernel()
+                    && known.getOrDefault(via[index], 0L) <= store.timeMillis()) {
+                byHome.computeIfAbsent(homeAt(via, index), _ -> new ArrayList<>()).add(via[index]);
+                unknown++;
+            }
+        }
+        if (unknown < LEAST_ASKED) {
+            return;
+        }
+        byHome.forEach((home, promises) -> {
+            promises.forEach(promise -> remember(promise, store.timeMillis() + ASK_AGAIN_MILLIS));
+            long[] names = promises.stream().mapToLong(Long::longValue).toArray();
+            links.post(home, Fence.NONE, true).fill(new Frame.Inquiry(store.kernel(), holder, entry.handle.name, names));
+        });
+    }
+
+    private void remember(long promise, long state) {
+        known.putLast(promise, state);
+        if (known.size() > REMEMBERED) {
+            known.pollFirstEntry();
+        }
+    }
+
+    private boolean isRetired(long promise, int home) {
+        return home == store.kernel() ? lacksPlace(promise) : known.getOrDefault(promise, 0L) == RETIRED;
+    }
+
+    /** During a merge, a place may be on its way between the two kernels. */
+    private boolean lacksPlace(long promise) {
+        return !successors.isPassingOn()
+                && successors.mergingInto(store.kernel()) == Successors.NONE
+                && store.tableOf(Space.PLACES).peek(promise, 0) == null;
+    }
+
+    private int homeAt(long[] via, int index) {
+        return successors.of(Names.maker(via[index + 1]));
+    }
+}

@@ -1,0 +1,62 @@
+package dev.vatline.kernel.order;
+
+import dev.vatline.base.Names;
+import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Watcher;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a loop of calls and steps from pinning places without end. A call returns a step's result, and the step returns a
+ * call's result: each round is two more forwarders. As with tail calls, the last place then waits for the final value.
+ */
+public final class StepResults {
+    private final int self;
+    private final Exports exports;
+    private final Places places;
+
+    StepResults(int self, Exports exports, Places places) {
+        this.self = self;
+        this.exports = exports;
+        this.places = places;
+    }
+
+    /** How many rounds have led to a step's result. */
+    public int tailCalls(long resolver) {
+        Place place = undecided(resolver);
+        return place == null ? 0 : place.tailCalls;
+    }
+
+    /** Whether a call whose result the step returns should answer in the step's place. */
+    public boolean isDeep(long resolver) {
+        Place place = undecided(resolver);
+        return place != null && (place.tailCalls > Relay.PINNED_TAIL_CALLS || soleWaitingPlace(place) != null);
+    }
+
+    /** Uses a {@linkplain #isDeep deep} result's resolver up, and returns the reply that the call must carry. */
+    public Reply handOver(long resolver) {
+        long promise = exports.takePromise(resolver);
+        Place place = Objects.requireNonNull(places.edit(promise));
+        Watcher earlier = soleWaitingPlace(place);
+        if (earlier == null) {
+            places.awaitAnswer(promise);
+            return Reply.to(Watcher.of(self, promise, promise));
+        }
+        places.watchers.pop(place.watchers);
+        places.removeIfUnwanted(promise);
+        return Reply.to(earlier);
+    }
+
+    private @Nullable Place undecided(long resolver) {
+        long promise = exports.promiseOf(resolver);
+        Place place = promise == Names.NONE ? null : places.peek(promise);
+        return place == null || place.isResolved() ? null : place;
+    }
+
+    /** The watcher of an earlier place that waits for the final value, if that is all that keeps this one. */
+    private static @Nullable Watcher soleWaitingPlace(Place place) {
+        Watcher first = place.watchers.first();
+        boolean isSole = place.count <= 0 && place.held.isEmpty() && place.watchers.id() == Names.NONE;
+        return isSole && first != null && Names.isPromise(first.holder()) && first.via().length == 0 ? first : null;
+    }
+}
