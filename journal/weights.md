@@ -18,6 +18,5 @@ Promises keep plain counts. Passing one must send a watch to its home anyway, so
 decrement in the close. The price is that the recipient of a *promise* does depend on the giver's link to its home.
 
 **Lingering without a fence.** An entry whose fence is empty when it is let go has nothing that could be overtaken, so it goes at
-once. Otherwise it waits for its link's *passed* mark. That mark is one number, so a frame that is parked for long also keeps
-later entries on that link from retiring. A list of parked positions in each acknowledgment would fix that until the list
-overflowed. It was not built: the entries are small, can go to disk, and retire when the frame passes.
+once. Otherwise it waits for its link's *passed* mark. That mark is one number, so a link also
+[lists the frames that are stuck](bug-one-stuck-frame-stops-retirement.md).

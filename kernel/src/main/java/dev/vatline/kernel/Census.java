@@ -7,7 +7,7 @@ package dev.vatline.kernel;
  * @param promiseHandles c-list entries for promises whose holder has not been told
  * @param settledPromises promises that have retired, and whose value a vat keeps as its own data
  * @param objectHandles c-list entries for objects and resolvers
-  * @param tickets subscriptions to promises: those that wait here for an answer, and a place's watchers after its first
+ * @param tickets subscriptions to promises: those that wait here for an answer, and a place's watchers after its first
  * @param heldFrames frames in inboxes, in places' queues and at the gate
  * @param unacknowledgedFrames frames in outboxes
  * @param failures that nobody observed, and that have not been dismissed

@@ -67,7 +67,8 @@ class FactsTest {
                 .returns(false, Fact.Holding::isKept)
                 .returns("", Fact.Holding::failure);
         assertThat(script.kernel(0).census().promiseEntries())
-                .as("two places, two handles, a second watcher and a call").isEqualTo(6);
+                .as("two places, two handles, a second watcher and a call")
+                .isEqualTo(6);
         assertThat(script.kernel(1).census().promiseEntries())
                 .as("a handle and its ticket")
                 .isEqualTo(2);

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-
 /** Small turns that stand for many saved values. No batch may read or write them all. */
 class ManyValuesTest {
     private static final int TOTAL_BYTES = 40 << 20;
@@ -112,7 +111,6 @@ class ManyValuesTest {
     }
 
     @Test
-    
     void aMoveFailsIfOneTurnTouchesMoreThanCanBeCopiedAtOnce() {
         script.on("more", play -> {
             LongStream pages =

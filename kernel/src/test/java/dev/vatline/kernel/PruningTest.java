@@ -57,7 +57,10 @@ class PruningTest {
         lendOftenAndCall();
         assertThat(script.seen).isEmpty();
         hasBug = false;
-        script.rig.machines.get(2).use(kernel -> kernel.retry(kernel.parkedTurns().getFirst().id()));
+        script.rig
+                .machines
+                .get(2)
+                .use(kernel -> kernel.retry(kernel.parkedTurns().getFirst().id()));
         script.settle();
 
         assertThat(script.seen).containsExactly("step", "call");
@@ -72,6 +75,8 @@ class PruningTest {
         long bytesBefore = script.rig.network.bytes();
         client.tell(pool, "use");
         script.rig.clock.runFor(1000);
-        assertThat(script.rig.network.bytes() - bytesBefore).as("the call's list is short").isLessThan(1000);
+        assertThat(script.rig.network.bytes() - bytesBefore)
+                .as("the call's list is short")
+                .isLessThan(1000);
     }
 }

@@ -1,8 +1,8 @@
 package dev.vatline.kernel.frame;
 
-import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 
 /** What one kernel says to another, or to itself. All frames share one order, which the gate keeps. */
 public sealed interface Frame
@@ -118,7 +118,8 @@ public sealed interface Frame
             case Resolve resolve -> resolve.resolution.write(out.tag(6).name(resolve.target));
             case Stranded(long position) -> out.tag(16).name(position);
             case Renew(long target) -> out.tag(17).name(target);
-            case Inquiry it -> out.tag(24).number(it.kernel).name(it.holder).name(it.promise).names(it.promises);
+            case Inquiry it ->
+                out.tag(24).number(it.kernel).name(it.holder).name(it.promise).names(it.promises);
             case Retired it -> out.tag(25).name(it.holder).name(it.promise).names(it.promises);
             case Credit(Charge charge, boolean isBehind) -> {
                 charge.write(out.tag(7));

@@ -34,7 +34,9 @@ public final class Via {
     }
 
     public static long[] promises(long[] via) {
-        return via.length == 0 ? via : Arrays.stream(via).filter(Names::isPromise).toArray();
+        return via.length == 0
+                ? via
+                : Arrays.stream(via).filter(Names::isPromise).toArray();
     }
 
     public static boolean contains(long[] via, long promise) {

@@ -99,6 +99,10 @@ public final class Entry {
         return outcome instanceof Outcome.Reference && Via.count(via) > (Via.contains(via, handle.name) ? 1 : 0);
     }
 
+    public boolean isShared() {
+        return isShared;
+    }
+
     /** Whether it has failed, and its holder has yet to look. */
     public boolean isUnseenFailure() {
         return outcome != null && attention == Attention.OWED;

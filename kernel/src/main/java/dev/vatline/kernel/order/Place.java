@@ -1,8 +1,8 @@
 package dev.vatline.kernel.order;
 
-import dev.vatline.base.Names;
 import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
+import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Lineage;
 import dev.vatline.kernel.frame.Resolution;
 import dev.vatline.kernel.frame.Via;

@@ -57,7 +57,8 @@ final class Pruning {
     }
 
     void answer(Frame.Inquiry inquiry) {
-        long[] retired = Arrays.stream(inquiry.promises()).filter(this::lacksPlace).toArray();
+        long[] retired =
+                Arrays.stream(inquiry.promises()).filter(this::lacksPlace).toArray();
         if (retired.length > 0) {
             links.post(inquiry.kernel(), Fence.NONE, true)
                     .fill(new Frame.Retired(inquiry.holder(), inquiry.promise(), retired));
@@ -102,7 +103,8 @@ final class Pruning {
             if (Via.hasHome(via, index)
                     && homeAt(via, index) != store.kernel()
                     && known.getOrDefault(via[index], 0L) <= store.timeMillis()) {
-                byHome.computeIfAbsent(homeAt(via, index), _ -> new ArrayList<>()).add(via[index]);
+                byHome.computeIfAbsent(homeAt(via, index), _ -> new ArrayList<>())
+                        .add(via[index]);
                 unknown++;
             }
         }
@@ -112,7 +114,8 @@ final class Pruning {
         byHome.forEach((home, promises) -> {
             promises.forEach(promise -> remember(promise, store.timeMillis() + ASK_AGAIN_MILLIS));
             long[] names = promises.stream().mapToLong(Long::longValue).toArray();
-            links.post(home, Fence.NONE, true).fill(new Frame.Inquiry(store.kernel(), holder, entry.handle.name, names));
+            links.post(home, Fence.NONE, true)
+                    .fill(new Frame.Inquiry(store.kernel(), holder, entry.handle.name, names));
         });
     }
 

@@ -27,6 +27,9 @@ public final class Retirement {
     private static final int STEP_ENTRIES = 64;
     private static final int KEPT_ENTRIES = 512;
 
+    /** Added to a peer's number, for the queue of the entries whose own frames are stuck there. They must not hold up the others. */
+    private static final int STUCK = Names.MAX_KERNELS;
+
     /** An entry to look at again when this kernel's frames to one peer have passed up to {@code sequence}. */
     private record Lingerer(long sequence, long holder, long name) {}
 
@@ -146,18 +149,19 @@ public final class Retirement {
 
     /** Notes that more of this kernel's frames may have passed at a peer. */
     public void notePassed(int peer) {
-        if (isDue(peer)) {
+        if (isDue(peer) || isDue(STUCK + peer)) {
             agenda.add(Agenda.Kind.LINGERING, peer);
         }
     }
 
     /** Does one step of an agenda's task. */
     public void review(int peer) {
-        for (int i = 0; i < STEP_ENTRIES && isDue(peer); i++) {
-            Span span = Objects.requireNonNull(spans.edit(peer, 0));
-            Lingerer lingerer = lingerers.pop(peer, span);
+        int queue = isDue(peer) ? peer : STUCK + peer;
+        for (int i = 0; i < STEP_ENTRIES && isDue(queue); i++) {
+            Span span = Objects.requireNonNull(spans.edit(queue, 0));
+            Lingerer lingerer = lingerers.pop(queue, span);
             if (span.isEmpty()) {
-                spans.remove(peer, 0);
+                spans.remove(queue, 0);
             }
             Entry entry = homes.isHere(lingerer.holder) ? clists.edit(lingerer.holder, lingerer.name) : null;
             if (entry != null) {
@@ -186,42 +190,44 @@ public final class Retirement {
                 long drop = handles.drop(handle);
                 entry.lastFrame = handle.fence().length == 0 ? 0 : Position.sequence(drop);
             }
-            if (mayLinger && waitsFor(handle.home, entry.lastFrame, holder, entry)) {
+            if (mayLinger && waitsFor(handle.home, handle.name, entry.lastFrame, holder, entry)) {
                 return;
             }
             if (mayLinger) {
                 handles.keepStranded(holder, entry);
             }
         } else if (mayLinger && entry.isShared && entry.outcome instanceof Outcome.Reference(long object)) {
-            if (waitsFor(handle.home, entry.lastFrame, holder, entry)
-                    || waitsFor(entry.lastDirectKernel(object), entry.lastDirectSequence(), holder, entry)) {
+            if (waitsFor(handle.home, handle.name, entry.lastFrame, holder, entry)
+                    || waitsFor(entry.lastDirectKernel(object), object, entry.lastDirectSequence(), holder, entry)) {
                 return;
             }
         }
         clists.remove(holder, entry);
     }
 
-    /** Every earlier frame must have passed too: an entry that was given two copies has closed two separate paths. */
-    private boolean waitsFor(int peer, long sequence, long holder, Entry entry) {
+    /** @param target of the frame, or {@link Names#NONE} if every earlier frame on its link must have passed too */
+    private boolean waitsFor(int peer, long target, long sequence, long holder, Entry entry) {
         if (hasUnpassedFramesElsewhere(holder, entry)) {
             kept.put(holder, entry.handle.name, true);
             return true;
         }
         int merging = sequence == 0 ? Successors.NONE : successors.mergingInto(peer);
-        if (merging != Successors.NONE && waitsFor(merging, links.sent(merging), holder, entry)) {
+        if (merging != Successors.NONE && waitsFor(merging, Names.NONE, links.sent(merging), holder, entry)) {
             // Its earlier frames may have gone to the kernel that the peer has taken over from.
             return true;
         }
-        if (sequence <= links.passed(peer)) {
+        if (links.hasPassed(peer, target, sequence)) {
             return false;
         }
         if (!entry.isLingering) {
             entry.isLingering = true;
-            Span span = spans.editOrAdd(peer, 0, Span::new);
-            if (span.isEmpty() && peer == self) {
+            int queue = sequence <= links.reported(peer) ? STUCK + peer : peer;
+            Span span = spans.editOrAdd(queue, 0, Span::new);
+            // No acknowledgment comes for the frames that a kernel sends to itself.
+            if (queue == self && (span.isEmpty() || (links.reported(self) > links.passed(self) && isDue(self)))) {
                 agenda.add(Agenda.Kind.LINGERING, self);
             }
-            lingerers.push(peer, span, new Lingerer(links.sent(peer), holder, entry.handle.name));
+            lingerers.push(queue, span, new Lingerer(links.sent(peer), holder, entry.handle.name));
         }
         return true;
     }
@@ -233,8 +239,10 @@ public final class Retirement {
                 : Names.maker(holder) != self && successors.mergingInto(self) != Successors.NONE;
     }
 
-    private boolean isDue(int peer) {
-        Span span = spans.peek(peer, 0);
-        return span != null && lingerers.get(peer, span.head()).sequence <= links.passed(peer);
+    private boolean isDue(int queue) {
+        Span span = spans.peek(queue, 0);
+        return span != null
+                && lingerers.get(queue, span.head()).sequence
+                        <= (queue < STUCK ? links.reported(queue) : links.passed(queue - STUCK));
     }
 }

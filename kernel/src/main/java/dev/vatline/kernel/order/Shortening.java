@@ -25,7 +25,8 @@ public final class Shortening {
             CLists clists,
             Transit transit,
             Mailboxes mailboxes,
-            UnseenResults unseen, Pruning pruning) {
+            UnseenResults unseen,
+            Pruning pruning) {
         this.pruning = pruning;
         this.exports = exports;
         this.handles = handles;
@@ -78,7 +79,8 @@ public final class Shortening {
                 && outcome instanceof Outcome.Reference(long target)
                 && exports.mayBeHere(target);
         entry.via = (entry.isShared || leadsHere) && !Via.contains(via, promise)
-                ? Via.join(Via.of(promise, entry.handle.home), via) : via;
+                ? Via.join(Via.of(promise, entry.handle.home), via)
+                : via;
         pruning.prune(holder, entry);
         clists.markSettled(holder, entry, outcome);
         if (entry.cut != null && outcome instanceof Outcome.Reference(long object)) {

@@ -160,7 +160,8 @@ public final class Reports {
 
     /**
      * Sends ahead the certain outcomes among the events that have just been put out, unless they are large. A failure waits,
-     * since the saved rows must show that the client may have seen it, or an operator could retry its call.
+     * since the saved rows must show that the client may have seen it, or an operator could retry its call. So does a
+     * shared promise's outcome with references: the client counts those once, and the next leader could give it the promise twice.
      */
     private void preview(Attachment attachment, Session session, Pressure pressure, List<Output> outputs) {
         List<ToClient> previews = new ArrayList<>(0);
@@ -169,7 +170,8 @@ public final class Reports {
             if (pressure.wantsPreviews()
                     && events.get(session, number) instanceof Event.Told told
                     && !(told.outcome() instanceof Outcome.Failure)
-                    && told.sizeBytes() <= OWN_BYTES) {
+                    && told.sizeBytes() <= OWN_BYTES
+                    && (told.outcome().references().length == 0 || !events.mayComeAgain(session, told.promise()))) {
                 previews.add(new ToClient.Preview(number, told));
             }
         }

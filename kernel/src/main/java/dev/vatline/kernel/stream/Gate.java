@@ -12,6 +12,9 @@ import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.store.Table;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,11 @@ public final class Gate {
     private static final int FOR_SEAM = 1;
     private static final int FOR_LATER = 2;
     private static final int FOR_RELAY = 3;
+
+    /** Among kernels that can reach each other, a frame leaves the gate sooner than this. */
+    private static final long STUCK_MILLIS = 2_000;
+
+    private static final int STUCK_FRAMES_AT_ONCE = 256;
 
     /** What {@code nextKernel} says of a frame that is not for an object. */
     public static final int NOT_FOR_OBJECT = -1;
@@ -76,6 +84,9 @@ public final class Gate {
     private final Table<Arrivals> arrivals;
     private final Table<Parked> parked;
     private final Table<Long> obstacles;
+
+    /** By sender. Each is extended until the link's oldest frame passes. */
+    private final Map<Integer, StuckFrames> stuckFrames = new HashMap<>();
 
     /** How many tasks for the gate this leader has put on the agenda and not yet run. */
     private long releases;
@@ -256,6 +267,43 @@ public final class Gate {
                     parked.keys(new Key(lowest, 0), end, 1).getFirst().major());
         }
         return Math.min(link.lowestParked - 1, received(sender));
+    }
+
+    /** What has passed beyond {@link #passed}, or null if no frame from a kernel has been here for long. */
+    @Nullable
+    StuckFrames stuck(int sender) {
+        long passed = passed(sender);
+        Parked oldest = parkedFrames(sender) == 0 ? null : parked.peek(Position.of(sender, passed + 1), 0);
+        StuckFrames stuck = stuckFrames.isEmpty() ? null : stuckFrames.remove(sender);
+        if (oldest == null || !isOld(oldest)) {
+            return null;
+        }
+        stuck = stuck == null || stuck.passed != passed ? new StuckFrames(passed) : stuck;
+        stuckFrames.put(sender, stuck);
+        long last = Math.min(received(sender), abandonments.reportable(sender));
+        if (stuck.through < last) {
+            stuck.through = extend(stuck, sender, last);
+        }
+        return stuck;
+    }
+
+    /** Lists some more frames, and returns how far the list is then complete. */
+    private long extend(StuckFrames stuck, int sender, long last) {
+        Key from = new Key(Position.of(sender, stuck.through + 1), 0);
+        List<Key> keys = parked.keys(from, new Key(Position.of(sender, last + 1), 0), STUCK_FRAMES_AT_ONCE);
+        for (Key key : keys) {
+            Parked frame = Objects.requireNonNull(parked.peek(key.major(), 0));
+            if (!isOld(frame) || !stuck.add(Position.sequence(key.major()), frame.envelope.frame())) {
+                return Position.sequence(key.major()) - 1;
+            }
+        }
+        return keys.size() < STUCK_FRAMES_AT_ONCE
+                ? last
+                : Position.sequence(keys.getLast().major());
+    }
+
+    private boolean isOld(Parked frame) {
+        return store.timeMillis() - frame.obstacle.sinceMillis() >= STUCK_MILLIS;
     }
 
     private void schedule(Agenda.Kind kind, long subject) {

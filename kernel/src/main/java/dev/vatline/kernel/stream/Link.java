@@ -8,6 +8,7 @@ import dev.vatline.kernel.flow.Pacer;
 import dev.vatline.kernel.flow.Window;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when to send what to one peer, over a network that may lose, repeat or reorder packets. Nothing here is stored:
@@ -39,6 +40,11 @@ final class Link {
 
     boolean isTouched;
 
+    /** The peer's latest word on this link's frames that stay at its gate. It stays true. */
+    @Nullable
+    StuckFrames stuck;
+
+    private long stuckMillis = Long.MIN_VALUE;
     private long lastSent;
     private long lastHeard;
     private long resentSequence;
@@ -120,6 +126,9 @@ final class Link {
         isSilent = false;
         silentSinceMillis = NEVER;
         heard(packet.report(), nowMillis);
+        stuck = packet.stuck() != null
+                ? packet.stuck()
+                : stuck != null && stuck.through > outbox.passed() ? stuck : null;
         long cost = 0;
         long frames = 0;
         for (Chunk chunk : packet.chunks()) {
@@ -271,7 +280,16 @@ final class Link {
                 gate.received(peer),
                 gate.reportedPassed(peer),
                 grants.offer(share, nowMillis));
-        Packet packet = new Packet(++lastSent, wantedBytes(), outbox.acknowledged(), asks, report, chunks);
+        boolean tellsOfStuck = nowMillis >= stuckMillis;
+        stuckMillis = tellsOfStuck ? nowMillis + settings.lazyMillis() : stuckMillis;
+        Packet packet = new Packet(
+                ++lastSent,
+                wantedBytes(),
+                outbox.acknowledged(),
+                asks,
+                report,
+                chunks,
+                tellsOfStuck ? gate.stuck(peer) : null);
         boolean isAwaited = asks || !chunks.isEmpty();
         silentSinceMillis = isAwaited ? Math.min(silentSinceMillis, nowMillis) : silentSinceMillis;
         owesReport = false;

@@ -243,6 +243,25 @@ public final class Links {
         return receiver == self ? gate.passed(self) : link(receiver).outbox.passed();
     }
 
+    /** Up to this sequence number, the receiver has said which of this kernel's frames have passed and which are stuck. */
+    public long reported(int receiver) {
+        StuckFrames stuck = stuckAt(receiver);
+        return Math.max(passed(receiver), stuck == null ? 0 : stuck.through);
+    }
+
+    /** Whether one of this kernel's frames is known to have passed, with those before it on the same handle. */
+    public boolean hasPassed(int receiver, long target, long sequence) {
+        if (sequence <= passed(receiver)) {
+            return true;
+        }
+        StuckFrames stuck = stuckAt(receiver);
+        return stuck != null && target != Names.NONE && stuck.hasPassed(target, sequence);
+    }
+
+    private @Nullable StuckFrames stuckAt(int receiver) {
+        return receiver == self ? gate.stuck(self) : isClosed(receiver) ? null : link(receiver).stuck;
+    }
+
     /** Whether the frames that {@link #hurryUnpassed} returned have passed. */
     public boolean havePassed(long[] unpassed) {
         return Arrays.stream(unpassed).allMatch(last -> passed(Position.sender(last)) >= Position.sequence(last));

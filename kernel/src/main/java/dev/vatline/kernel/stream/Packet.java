@@ -4,6 +4,7 @@ import dev.vatline.base.Decoder;
 import dev.vatline.base.Encoder;
 import dev.vatline.base.MalformedException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What travels between two kernels: chunks one way, and a report on the other.
@@ -12,8 +13,16 @@ import java.util.List;
  * @param wantedBytes what the sender has on its way or waiting
  * @param acknowledged how far the receiver has told the sender that it had got
  * @param asks whether the sender wants the receiver's report at once
+ * @param stuck adds to the report, now and then, while a frame stays at the gate
  */
-record Packet(long number, long wantedBytes, long acknowledged, boolean asks, Report report, List<Chunk> chunks) {
+record Packet(
+        long number,
+        long wantedBytes,
+        long acknowledged,
+        boolean asks,
+        Report report,
+        List<Chunk> chunks,
+        @Nullable StuckFrames stuck) {
     private static final int VERSION = 2;
 
     /**
@@ -46,7 +55,11 @@ record Packet(long number, long wantedBytes, long acknowledged, boolean asks, Re
                 .number(wantedBytes)
                 .number(acknowledged)
                 .flag(asks));
-        return out.list(chunks, Chunk::write).finish();
+        out.list(chunks, Chunk::write);
+        if (stuck != null) {
+            stuck.write(out);
+        }
+        return out.finish();
     }
 
     static Packet decode(byte[] bytes) {
@@ -55,7 +68,14 @@ record Packet(long number, long wantedBytes, long acknowledged, boolean asks, Re
             if (version != VERSION) {
                 throw new MalformedException("a packet has format " + version + ", and this release reads " + VERSION);
             }
-            return new Packet(in.amount(), in.amount(), in.amount(), in.flag(), Report.read(in), in.list(Chunk::read));
+            return new Packet(
+                    in.amount(),
+                    in.amount(),
+                    in.amount(),
+                    in.flag(),
+                    Report.read(in),
+                    in.list(Chunk::read),
+                    in.remaining() > 0 ? StuckFrames.read(in) : null);
         });
     }
 }

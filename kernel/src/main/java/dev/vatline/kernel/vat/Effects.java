@@ -1,6 +1,5 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.order.StepResults;
 import dev.vatline.base.Limits;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.frame.Reply;
@@ -10,6 +9,7 @@ import dev.vatline.kernel.order.Export;
 import dev.vatline.kernel.order.Exports;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
+import dev.vatline.kernel.order.StepResults;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.Outcome;
@@ -79,14 +79,17 @@ public final class Effects {
                 return;
             }
         }
-        Returned returned = result == Names.NONE ? Returned.NOTHING : new Returned(result, stepResults.tailCalls(resolver));
+        Returned returned =
+                result == Names.NONE ? Returned.NOTHING : new Returned(result, stepResults.tailCalls(resolver));
         apply(actor, acts, Outcome.Data.NOTHING, null, returned);
     }
 
     private static long promiseGivenTo(long resolver, List<Act> acts) {
         for (Act act : acts) {
             if (act instanceof Act.Resolve resolve && resolve.resolver() == resolver) {
-                return resolve.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name) ? name : Names.NONE;
+                return resolve.outcome() instanceof Outcome.Reference(long name) && Names.isPromise(name)
+                        ? name
+                        : Names.NONE;
             }
         }
         return Names.NONE;

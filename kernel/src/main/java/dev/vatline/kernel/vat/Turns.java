@@ -1,11 +1,11 @@
 package dev.vatline.kernel.vat;
 
-import dev.vatline.kernel.frame.Via;
 import dev.vatline.base.Names;
 import dev.vatline.kernel.Caps;
 import dev.vatline.kernel.Observer;
 import dev.vatline.kernel.frame.Call;
 import dev.vatline.kernel.frame.Reply;
+import dev.vatline.kernel.frame.Via;
 import dev.vatline.kernel.frame.Watcher;
 import dev.vatline.kernel.order.Actor;
 import dev.vatline.kernel.order.Entry;
@@ -188,7 +188,9 @@ public final class Turns {
                 protocol.unseen.markResult(entry);
             }
         }
-        if (turn.resolver() != Names.NONE && turn.outcome() instanceof Outcome.Data data && data.references().length == 0) {
+        if (turn.resolver() != Names.NONE
+                && turn.outcome() instanceof Outcome.Data data
+                && data.references().length == 0) {
             effects.applyDeciding(actor, turn.acts(), turn.resolver());
             return;
         }

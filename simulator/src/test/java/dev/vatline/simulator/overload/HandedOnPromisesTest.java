@@ -122,12 +122,12 @@ class HandedOnPromisesTest {
 
         @Override
         public Promise<Long> pass(Reader other, Reader self, long left) {
-            return other.bounce(self, other, left - 1);
+            return other.bounce(/* other= */ self, /* self= */ other, left - 1);
         }
 
         @Override
         public Promise<Long> bounceAndWait(Reader other, Reader self, long left) {
-            Promise<Long> result = other.bounce(self, other, left);
+            Promise<Long> result = other.bounce(/* other= */ self, /* self= */ other, left);
             return after(result).arrived(result);
         }
 
@@ -147,8 +147,12 @@ class HandedOnPromisesTest {
         }
     }
 
-    private final World world =
-            World.plan().regions("east").nodesPerRegion(3).replicas(1).instantDisks().start();
+    private final World world = World.plan()
+            .regions("east")
+            .nodesPerRegion(3)
+            .replicas(1)
+            .instantDisks()
+            .start();
     private final Client client = world.client("east");
     private final Library library = library("library", 0);
     private final Reader ann = reader("ann", 1);
@@ -211,10 +215,12 @@ class HandedOnPromisesTest {
     }
 
     private Library library(String name, int kernel) {
-        return client.await(client.create(name, Library.class, Blueprint.of(Shelf.class).onKernel(kernel)));
+        return client.await(
+                client.create(name, Library.class, Blueprint.of(Shelf.class).onKernel(kernel)));
     }
 
     private Reader reader(String name, int kernel) {
-        return client.await(client.create(name, Reader.class, Blueprint.of(Member.class).onKernel(kernel)));
+        return client.await(
+                client.create(name, Reader.class, Blueprint.of(Member.class).onKernel(kernel)));
     }
 }
