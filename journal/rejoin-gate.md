@@ -166,12 +166,12 @@ The last row is as it should be: with peers, the gate makes a shortened log harm
 
 ## All the rules
 
-An old disk looks like any other, so every restart is suspect. Before a replica takes part:
+An old disk looks like any other, so every restart is suspect. The [manual](../docs/storage.md#the-gate) has the rule, and [one entry](bug-gate-holes-during-moves.md) the reasons. Before a replica takes part:
 
-1. It asks every other voter what it has on disk. Unless a leader answers, it also asks every member that the cluster
+1. It asks every other voter and learner what it has on disk. If one is empty and no leader is confirmed, it also asks every member that the cluster
    map names, coming or leaving, and then does not wait for a former voter that the map shows as removed.
 2. It takes the highest term, with its vote spent.
-3. Until it has caught up with the best log that it heard of, it neither stands nor votes for a log behind that one.
+3. Until it has caught up with the best log that could be elected, it neither stands nor votes for a log behind that one.
 4. A follower that has answered it [releases](../docs/architecture.md#replicas-in-three-regions) no more packets on the strength of what it had synced before.
 
 A replica that finds no history anywhere also waits for the members that its group is moving away from. Otherwise a group that moved

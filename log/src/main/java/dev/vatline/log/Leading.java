@@ -111,7 +111,7 @@ final class Leading implements Leadership, Rows {
 
     @Override
     public long slowestSyncMillis() {
-        long millis = TimeUnit.NANOSECONDS.toMillis(writer.writeNanos());
+        long millis = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
         for (FollowerProgress follower : leader.followers()) {
             millis = Math.max(millis, follower.readiness().syncMillis());
         }
@@ -131,10 +131,15 @@ final class Leading implements Leadership, Rows {
         boolean areThese =
                 members.learners().isEmpty() && Set.copyOf(members.voters()).equals(Set.copyOf(voters));
         if (areThese && leader.mayChangeMembers() && membersWaiter == null && !hasEnded) {
-            unproposed.add(new Part(LogEntry.Kind.BATCH, new byte[0]));
-            membersWaiter = new Waiter(lastIndex(), 0, then);
-            scope.run(onProposed);
+            membersWaiter = new Waiter(lastIndex() + 1, 0, then);
+            proposeNothing();
         }
+    }
+
+    /** Has every replica sync an empty batch. */
+    void proposeNothing() {
+        unproposed.add(new Part(LogEntry.Kind.BATCH, new byte[0]));
+        scope.run(onProposed);
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.raft.Raft;
 import dev.vatline.log.rejoin.RejoinCheck;
 import dev.vatline.log.rejoin.RejoinRules;
+import dev.vatline.log.rejoin.RollCall;
 import dev.vatline.log.rejoin.VoteFloor;
 import dev.vatline.log.release.ReleaseReceiver;
 import dev.vatline.log.store.Applier;
@@ -45,8 +46,8 @@ final class Member {
 
     private static final long STRAGGLER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** An election takes far fewer ticks than this, if it can succeed at all. */
-    private static final int STUCK_TICKS = 20;
+    /** A replica at the gate is not kept waiting for a write that has taken this long. */
+    private static final long HUNG_DISK_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final ReplicaContext context;
     private final DiskScope scope;
@@ -58,6 +59,7 @@ final class Member {
     private final ReplicaRows store;
     private final Applier applier;
     private final Scrub scrub;
+    private final RollCall rollCall;
     private final RejoinRules rules;
     private final Raft raft;
     private final SnapshotReceiver snapshots;
@@ -68,7 +70,6 @@ final class Member {
     /** The index after which the leader last said that some follower needs the log. */
     private long neededAfter;
 
-    private long leaderlessTicks;
     private long earlierCommits;
     private int knownLeader = Replica.NOBODY;
     private int knownTerm;
@@ -103,7 +104,8 @@ final class Member {
                 this::advance);
         applier = new Applier(log, store);
         scrub = new Scrub(scope, store);
-        rules = new RejoinRules(context.self(), writer, floor, context.wishes());
+        rollCall = new RollCall(context.self(), context.wishes(), floor);
+        rules = new RejoinRules(context.self(), writer, floor, rollCall, context.wishes());
         raft = new Raft(context.self(), writer, context.peers(), rules, context.random());
         snapshots = new SnapshotReceiver(scope, context.peers(), new Generations(recovery, raft, installer));
         releases = new ReleaseReceiver(writer, context.random(), context.listener()::release);
@@ -149,12 +151,11 @@ final class Member {
             case SnapshotPart part when part.term() == raft.term() -> snapshots.receive(member, part);
             case Release release -> releases.receive(member, release);
             case Election election -> raft.receive(member, election);
-            case Ask ask -> {
-                releases.distrust(member);
-                Answer answer = answer(ask.nonce());
-                writer.afterSync(() -> context.peers().send(member, answer));
+            case Ask ask -> reply(member, ask);
+            case Answer answer -> {
+                floor.receive(member, answer);
+                rollCall.receive(member, answer);
             }
-            case Answer answer -> floor.receive(member, answer);
             case SnapshotProgress _, SnapshotPart _ -> {}
         }
         advance();
@@ -166,7 +167,9 @@ final class Member {
         if (scope.hasEnded()) {
             return;
         }
-        leaderlessTicks = leader() == Replica.NOBODY ? leaderlessTicks + 1 : 0;
+        if (leader() == Replica.NOBODY) {
+            rollCall.tick(this::newGate);
+        }
         snapshots.tick(raft.term());
         store.tick();
         scrub.tick();
@@ -225,10 +228,16 @@ final class Member {
                     + ". Overriding the gate starts it without them.";
             return ReplicaStatus.waiting(problem, absentFounders(), 0);
         }
-        if (!absentVoter().isEmpty()) {
-            String problem = "a member lost its vote while it was away, so an election needs members " + absentVoter()
+        List<Integer> absent = rollCall.absent(log.members());
+        if (floor.isOverridden() && rollCall.canGoOnAlone(absent, log.members())) {
+            String problem = "members " + absent + " are most of its voters, so an override cannot go on without them."
+                    + " Start one of them again, even with an empty disk.";
+            return ReplicaStatus.waiting(problem, List.of(), raft.term());
+        }
+        if (!absent.isEmpty() && rollCall.needsOverride(log.members()) && !floor.isOverridden()) {
+            String problem = "an election needs members " + absent
                     + ". Overriding the gate goes on without them, and loses nothing if this disk is current.";
-            return ReplicaStatus.waiting(problem, absentVoter(), raft.term());
+            return ReplicaStatus.waiting(problem, absent, raft.term());
         }
         Members members = log.membersAt(writer.commitIndex());
         boolean isWhole = !floor.isFarAbove(log.lastIndex())
@@ -256,7 +265,18 @@ final class Member {
 
     /** Whether it cannot go on without an absent peer, unless an operator says so. */
     boolean mayBeOverridden() {
-        return isStranded() || !absentFounders().isEmpty() || !absentVoter().isEmpty();
+        return isStranded()
+                || !absentFounders().isEmpty()
+                || rollCall.needsOverride(log.members())
+                || floor.isOverridden();
+    }
+
+    /** Goes on without those who do not answer from now on. */
+    void override() {
+        floor.override();
+        rollCall.restart();
+        raft.skipTo(pledge().afterOverride().term());
+        advance();
     }
 
     /** Whether it is waiting for entries that only an absent peer has. */
@@ -268,10 +288,18 @@ final class Member {
         return leader() == Replica.NOBODY ? rules.absentFounders() : List.of();
     }
 
-    private List<Integer> absentVoter() {
-        return leader() == Replica.NOBODY && leaderlessTicks >= STUCK_TICKS && !isStranded()
-                ? rules.irreplaceableVoter()
-                : List.of();
+    /**
+     * Answers once the log is synced, so that the asker's floor is not lost with the power. A follower has promised nothing
+     * beyond its last sync, so one whose disk hangs answers with that.
+     */
+    private void reply(int member, Ask ask) {
+        releases.distrust(member);
+        if (term == null && writer.unfinishedWriteNanos() > HUNG_DISK_NANOS) {
+            context.peers().send(member, answer(ask.nonce(), writer.syncedIndex()));
+        } else {
+            Answer answer = answer(ask.nonce(), log.lastIndex());
+            writer.afterSync(() -> context.peers().send(member, answer));
+        }
     }
 
     private void follow(int member, Append append) {
@@ -352,6 +380,7 @@ final class Member {
         if (leader != knownLeader || (leader != Replica.NOBODY && raft.term() != knownTerm)) {
             if (leader != Replica.NOBODY) {
                 floor.heardOfLeader();
+                rollCall.heardOfLeader();
             }
             knownLeader = leader;
             knownTerm = raft.term();
@@ -383,26 +412,27 @@ final class Member {
     }
 
     private RejoinCheck newGate() {
-        return new RejoinCheck(context.self(), answer(context.random().nextLong()), context.peers());
+        return new RejoinCheck(context.self(), answer(context.random().nextLong(), log.lastIndex()), context.peers());
     }
 
-    private Answer answer(long nonce) {
+    private Answer answer(long nonce, long lastIndex) {
         return new Answer(
                 nonce,
                 raft.term(),
-                log.last(),
+                log.position(lastIndex),
                 log.position(writer.commitIndex()),
-                term != null && term.isLeading(),
+                false,
+                term != null,
                 pledge().isImpaired(),
                 false,
-                log.members(),
+                log.membersAt(lastIndex),
                 log.membersAt(writer.commitIndex()).voters(),
                 context.wishes().mapVersion());
     }
 
     private Readiness readiness() {
         boolean canLead = raft.mayStand() && !isApplyScheduled && !store.isFull();
-        long syncMillis = TimeUnit.NANOSECONDS.toMillis(writer.writeNanos());
+        long syncMillis = TimeUnit.NANOSECONDS.toMillis(writer.latestWriteNanos());
         return new Readiness(canLead, context.wishes().mapVersion(), releases.tokenFor(raft.leader()), syncMillis);
     }
 }

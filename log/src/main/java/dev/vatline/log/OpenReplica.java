@@ -183,9 +183,10 @@ final class OpenReplica implements Replica {
                     "The gate of group {} was overridden: {}",
                     group(),
                     waiting.gate().problem());
-            floor.remove();
+            floor.override();
+            floor.settleFor(waiting.gate());
             waiting.recovery().keepDamage();
-            pass(waiting);
+            pass(waiting, waiting.pledge().afterOverride());
             return true;
         }
         if (phase instanceof Serving(Member member) && member.mayBeOverridden()) {
@@ -193,7 +194,7 @@ final class OpenReplica implements Replica {
                     "The gate of group {} was overridden: {}",
                     group(),
                     member.status().problem());
-            floor.remove();
+            scope.run(member::override);
             return true;
         }
         return false;
@@ -274,10 +275,12 @@ final class OpenReplica implements Replica {
 
     private void pass(Waiting waiting) {
         floor.raiseTo(waiting.gate());
+        pass(waiting, waiting.pledge());
+    }
+
+    private void pass(Waiting waiting, Pledge pledge) {
         solitude.passed(waiting.gate());
-        join(
-                waiting.recovery(),
-                waiting.gate().pledge(waiting.recovery().files().pledge()));
+        join(waiting.recovery(), pledge);
     }
 
     private void join(Recovery recovery, Pledge pledge) {

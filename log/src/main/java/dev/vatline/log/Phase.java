@@ -1,5 +1,6 @@
 package dev.vatline.log;
 
+import dev.vatline.log.raft.Pledge;
 import dev.vatline.log.rejoin.RejoinCheck;
 
 /** Where a replica is in its life. */
@@ -12,6 +13,10 @@ sealed interface Phase {
         /** Whether going on would mean starting from nothing. */
         boolean isBeyondRepair() {
             return recovery.hasLostCheckpoint() && !gate.hasAnswers();
+        }
+
+        Pledge pledge() {
+            return gate.pledge(recovery.files().pledge());
         }
 
         ReplicaStatus status() {

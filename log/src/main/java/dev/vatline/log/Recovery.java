@@ -144,6 +144,7 @@ final class Recovery {
                 Math.max(files.pledge().term(), log.last().term()),
                 log.last(),
                 log.position(files.commitIndex()),
+                true,
                 false,
                 isDamaged || files.pledge().isImpaired(),
                 isDamaged,

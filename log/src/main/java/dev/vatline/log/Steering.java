@@ -23,6 +23,12 @@ final class Steering {
     /** A member that has been silent for this long is absent. */
     private static final int ABSENCE_TICKS = 30;
 
+    /** Before then, the others are given something to sync. */
+    private static final int PROBE_TICKS = 20;
+
+    /** A member that has fallen behind is as good as absent, once one write has taken this long. */
+    private static final long HUNG_DISK_MILLIS = 3000;
+
     private static final int LEARNERS = 2;
     private static final long STALLED_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -62,14 +68,13 @@ final class Steering {
             return;
         }
         Members members = writer.log().members();
+        probeBeforeAbsence(members);
         Optional<FollowerProgress> absentee = absentee(members);
         if (desired.isRetiring() || isDiskStalled()) {
             handOver(possibleLeaders().max(Comparator.comparingLong(FollowerProgress::syncedIndex)));
         } else if (absentee.isPresent()) {
             change(() -> leader.remove(absentee.get().member()));
         } else if (isMapCurrent()) {
-            // A lone voter hears nobody but its members, so it cannot feed a newcomer before adding it.
-            leader.setGuests(members.voters().size() > 1 ? desired.members() : List.of());
             // A successor would count a voter's silence from the start again.
             boolean isAnySilent = followers(members.voters()).anyMatch(FollowerProgress::isSilent);
             if (!moveMembers(members) && !isAnySilent) {
@@ -101,17 +106,35 @@ final class Steering {
 
     /**
      * A member that should leave until it answers again. A replica that restarts must hear from every other voter, so
-     * one that stays dead must stop being one. Two voters always remain, and then each commit is on both.
+     * one that stays dead must stop being one. Two voters always remain, and then each commit is on both. Those that remain
+     * must be keeping up, since the change cannot be taken back if they fail to commit it.
      */
     private Optional<FollowerProgress> absentee(Members members) {
         if (desired.members().isEmpty() || members.voters().size() == 1) {
             return Optional.empty();
         }
         return followers(members.voters().size() > 2 ? members.all() : members.learners())
-                .filter(follower -> follower.silentTicks() >= ABSENCE_TICKS)
-                .filter(follower -> isMajorityWithout(follower, members, other -> !other.isSilent()))
+                .filter(follower -> follower.silentTicks() >= ABSENCE_TICKS || hasHungDisk(follower))
+                .filter(follower -> isMajorityWithout(follower, members, Steering::isKeepingUp))
                 .filter(follower -> keepsTwoRegions(follower, members))
                 .findFirst();
+    }
+
+    /** In an idle group, a follower whose disk has hung looks as if it kept up. */
+    private void probeBeforeAbsence(Members members) {
+        if (writer.commitIndex() == writer.log().lastIndex()
+                && members.voters().size() > 2
+                && followers(members.voters()).anyMatch(voter -> voter.silentTicks() == PROBE_TICKS)) {
+            leading.proposeNothing();
+        }
+    }
+
+    private static boolean hasHungDisk(FollowerProgress follower) {
+        return follower.steadyTicks() == 0 && follower.readiness().syncMillis() >= HUNG_DISK_MILLIS;
+    }
+
+    private static boolean isKeepingUp(FollowerProgress follower) {
+        return follower.steadyTicks() > 0 && follower.readiness().syncMillis() < HUNG_DISK_MILLIS;
     }
 
     /**

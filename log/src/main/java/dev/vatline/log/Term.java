@@ -84,7 +84,10 @@ final class Term {
         steer();
     }
 
+    /** Guests are fed from the start of the term, which may need one as its copy in another region. */
     void steer() {
+        // A lone voter hears nobody but its members, so it cannot feed a newcomer before adding it.
+        leader.setGuests(writer.log().members().voters().size() > 1 ? desired.members() : List.of());
         if (steering != null) {
             steering.step();
         }

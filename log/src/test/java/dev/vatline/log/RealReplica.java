@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** A replica on a real disk and thread. */
 final class RealReplica implements Replica.Listener, AutoCloseable {
@@ -20,10 +21,20 @@ final class RealReplica implements Replica.Listener, AutoCloseable {
     private volatile Leadership leadership;
 
     RealReplica(Path path, int self, List<Integer> founders, Replica.Transport transport, LogTuning tuning) {
+        this(path, self, founders, transport, tuning, UnaryOperator.identity());
+    }
+
+    RealReplica(
+            Path path,
+            int self,
+            List<Integer> founders,
+            Replica.Transport transport,
+            LogTuning tuning,
+            UnaryOperator<Storage> wrap) {
         loop = NettyLoop.start("replica-" + self);
         folder = DataFolder.open(path, "test", "node-" + self);
         Replica.Identity identity = new Replica.Identity(0, self, founders, new SplittableRandom().nextLong());
-        replica = call(() -> Replica.open(identity, loop, folder.storage(), transport, this, tuning));
+        replica = call(() -> Replica.open(identity, loop, wrap.apply(folder.storage()), transport, this, tuning));
     }
 
     static RealReplica alone(Path path, LogTuning tuning) {

@@ -17,10 +17,11 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "override",
         description = {
-            "Resume a kernel whose restarted replica waits for a node that is gone for good.",
+            "Resume a kernel whose replicas wait for a node that is gone for good.",
             "",
             "A replica that restarts cannot tell whether its disk has gone back in time, so it waits to hear from"
-                    + " both of its peers. If you can bring the missing node back, even with an empty disk, do that.",
+                    + " both of its peers. If you can bring the missing node back, even with an empty disk, do that."
+                    + " Otherwise make sure that it is stopped: the replicas that answer go on without it.",
             "",
             "The risk: if the waiting replica's disk really is old or empty, then whatever only it and the missing"
                     + " node had saved is lost. If its disk is intact, nothing is."

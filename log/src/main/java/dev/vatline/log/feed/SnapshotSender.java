@@ -77,7 +77,8 @@ final class SnapshotSender {
 
     void close() {
         isClosed = true;
-        if (!isReading) {
+        // A scope that has ended closes the cursor itself, on another thread.
+        if (!isReading && !source.scope().hasEnded()) {
             source.scope().release(cursor);
         }
     }

@@ -64,6 +64,7 @@ public final class LogWriter implements Persistence {
     private long syncs;
     private long writeStartNanos;
     private long lastWriteNanos;
+    private long earlierWriteNanos;
     private long progressNanos;
     private long usualWaitNanos;
     private boolean isWriting;
@@ -126,9 +127,13 @@ public final class LogWriter implements Persistence {
         return segments.stream().mapToLong(Segment::bytes).sum();
     }
 
-    /** How long the last write took, or how long the one under way has taken if that is longer. */
     @Override
     public long writeNanos() {
+        return Math.max(Math.min(lastWriteNanos, earlierWriteNanos), unfinishedWriteNanos());
+    }
+
+    /** How long the last write took, or how long the one under way has taken if that is longer. */
+    public long latestWriteNanos() {
         return Math.max(lastWriteNanos, unfinishedWriteNanos());
     }
 
@@ -324,6 +329,7 @@ public final class LogWriter implements Persistence {
         isWriting = false;
         isSealed = isSeal || (isSealed && write.entries().isEmpty());
         isPledgeSynced = write.pledge().equals(pledge);
+        earlierWriteNanos = lastWriteNanos;
         lastWriteNanos = scope.nowNanos() - writeStartNanos;
         syncedIndex = writingIndex;
 

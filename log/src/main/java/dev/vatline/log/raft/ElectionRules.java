@@ -3,7 +3,7 @@ package dev.vatline.log.raft;
 import dev.vatline.log.raft.Message.Election;
 import java.util.List;
 
-/** What the owner of a replica adds to Raft's rules for elections. All but {@link #standIns} can only withhold a vote. */
+/** What the owner of a replica adds to Raft's rules for elections. All but {@link #survivors} can only withhold a vote. */
 public interface ElectionRules {
     /** Is told of every election message, before Raft acts on it. */
     void heard(int member, Election message);
@@ -17,8 +17,8 @@ public interface ElectionRules {
     boolean mayWin(boolean isPoll);
 
     /**
-     * In a group of two voters, those whose vote will do in place of the other voter's. One that elects this replica
-     * becomes the third voter. It is empty unless an operator has said that the other voter is gone.
+     * Those whose votes, all together, will do in place of a majority. This replica is one of them, and if they elect it they
+     * become the voters. It is empty unless an operator has said that the other voters are gone.
      */
-    List<Integer> standIns();
+    List<Integer> survivors();
 }

@@ -36,8 +36,8 @@ public final class LeaderState {
     private int lastEpoch;
     private boolean hasEnded;
 
-    /** @param standIn one that had no vote and elected this replica, or {@link Raft#NOBODY} */
-    LeaderState(int self, Persistence disk, Peers peers, long commitIndex, int standIn) {
+    /** @param survivors those who elected this replica in place of a majority, or none */
+    LeaderState(int self, Persistence disk, Peers peers, long commitIndex, List<Integer> survivors) {
         this.self = self;
         this.term = disk.pledge().term();
         this.disk = disk;
@@ -46,8 +46,8 @@ public final class LeaderState {
         this.commitIndex = commitIndex;
         this.firstIndex = log.lastIndex() + 1;
         append(LogEntry.Kind.TERM, new byte[0]);
-        if (standIn != Raft.NOBODY) {
-            append(log.members().withVoter(firstIndex + 1, standIn, Raft.NOBODY));
+        if (!survivors.isEmpty()) {
+            append(new Members(firstIndex + 1, survivors, List.of()));
         }
         refreshFollowers();
     }

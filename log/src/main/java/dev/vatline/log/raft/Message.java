@@ -59,6 +59,8 @@ public sealed interface Message {
     /**
      * What a replica has on its disk.
      *
+     * @param isAtGate whether it has yet to pass the gate itself, so that it may have forgotten its term
+     * @param isLeader whether it has won its term, and has not heard that it has ended
      * @param isDamaged whether it found damage, as opposed to an empty disk
      * @param members the latest in its log
      * @param settledVoters the latest that it knows to be committed
@@ -69,6 +71,7 @@ public sealed interface Message {
             int term,
             LogPosition last,
             LogPosition committed,
+            boolean isAtGate,
             boolean isLeader,
             boolean isImpaired,
             boolean isDamaged,
@@ -90,6 +93,7 @@ public sealed interface Message {
                     term,
                     last,
                     committed,
+                    isAtGate,
                     isLeader,
                     isImpaired,
                     isDamaged,

@@ -121,6 +121,7 @@ public final class Packets {
         Encoder out = answer.last().encode(start(7).number(answer.nonce()).number(answer.term()));
         answer.committed()
                 .encode(out)
+                .flag(answer.isAtGate())
                 .flag(answer.isLeader())
                 .flag(answer.isImpaired())
                 .flag(answer.isDamaged());
@@ -136,6 +137,7 @@ public final class Packets {
                 in.count(),
                 LogPosition.decode(in),
                 LogPosition.decode(in),
+                in.flag(),
                 in.flag(),
                 in.flag(),
                 in.flag(),

@@ -22,6 +22,6 @@ public interface Persistence {
     /** Runs a task once all earlier writes are synced. It may be dropped instead, as a packet may be lost. */
     void afterSync(Runnable task);
 
-    /** How long a write takes at present. */
+    /** How long a write takes at present. One stall that has ended does not count. */
     long writeNanos();
 }

@@ -12,12 +12,22 @@ import dev.vatline.base.Encoder;
 public record Pledge(int term, int vote, boolean isImpaired) {
     public static final Pledge BLANK = new Pledge(0, -1, true);
 
+    private static final int UNHEARD_TERMS = 1000;
+
     public static Pledge decode(Decoder in) {
         return new Pledge(in.count(), in.count() - 1, in.flag());
     }
 
     public Encoder encode(Encoder out) {
         return out.number(term).number(vote + 1L).flag(isImpaired);
+    }
+
+    /**
+     * Skips the terms that absent members may have led unheard. If one of them returned, its entries could not be told from
+     * others of the same term and index. Term zero stays, since it shows that a group is new.
+     */
+    public Pledge afterOverride() {
+        return term == 0 ? this : new Pledge(term + UNHEARD_TERMS, -1, isImpaired);
     }
 
     public Pledge impaired(boolean impaired) {

@@ -53,6 +53,9 @@ public final class Raft {
     /** Ticks until this replica gives up on its leader or, if it has none, polls. */
     private int ticksLeft;
 
+    /** Ticks for which an election that has timed out has been given more time, for its syncs. */
+    private int graceTicks;
+
     /** A poll that came while there was still a leader. If that leader is lost, it is answered again. */
     private @Nullable Poll earlyPoll;
 
@@ -113,7 +116,7 @@ public final class Raft {
         if (following != null) {
             following.tick();
         }
-        if (--ticksLeft > 0) {
+        if (--ticksLeft > 0 || awaitsSyncs()) {
             return;
         }
         Poll early = earlyPoll;
@@ -220,8 +223,13 @@ public final class Raft {
         }
     }
 
+    /** Goes on to a later term, which any leader must then give up its own for. */
+    public void skipTo(int term) {
+        learnTerm(term);
+    }
+
     public boolean mayStand() {
-        return log.members().voters().contains(self) && rules.mayStand();
+        return (log.members().voters().contains(self) || !rules.survivors().isEmpty()) && rules.mayStand();
     }
 
     private void poll() {
@@ -245,7 +253,8 @@ public final class Raft {
     private void canvass(Round round, int term) {
         campaign = new Campaign(round, new ArrayList<>(List.of(self)));
         Canvass canvass = new Canvass(term, round, log.last());
-        Stream.concat(log.members().voters().stream(), rules.standIns().stream())
+        Stream.concat(log.members().voters().stream(), rules.survivors().stream())
+                .distinct()
                 .filter(member -> member != self)
                 .forEach(member -> sendAfterSync(member, canvass));
         tally(campaign);
@@ -305,12 +314,10 @@ public final class Raft {
 
     private void tally(Campaign current) {
         Members members = log.members();
-        boolean hasMajority = members.isMajority(current.supporters::contains);
-        int standIn = rules.standIns().stream()
-                .filter(current.supporters::contains)
-                .findFirst()
-                .orElse(NOBODY);
-        if ((!hasMajority && standIn == NOBODY) || !rules.mayWin(current.isPoll()) || !mayStand()) {
+        boolean hasMajority = members.voters().contains(self) && members.isMajority(current.supporters::contains);
+        List<Integer> survivors = hasMajority ? List.of() : rules.survivors();
+        boolean hasWon = hasMajority || (!survivors.isEmpty() && current.supporters.containsAll(survivors));
+        if (!hasWon || !rules.mayWin(current.isPoll()) || !mayStand()) {
             return;
         }
         if (current.isPoll()) {
@@ -318,7 +325,7 @@ public final class Raft {
         } else {
             campaign = null;
             leader = self;
-            leading = new LeaderState(self, disk, peers, commitIndex, hasMajority ? NOBODY : standIn);
+            leading = new LeaderState(self, disk, peers, commitIndex, survivors);
         }
     }
 
@@ -369,10 +376,17 @@ public final class Raft {
         awaitElection();
     }
 
-    /** An election takes syncs in turn, and would never end if it timed out before them. */
     private void awaitElection() {
-        int diskTicks = Math.toIntExact(3 * disk.writeNanos() / Timing.TICK_NANOS);
-        ticksLeft = diskTicks + patience.stretch(Timing.RETRY_TICKS + random.nextInt(Timing.RETRY_TICKS));
+        graceTicks = 0;
+        ticksLeft = patience.stretch(Timing.RETRY_TICKS + random.nextInt(Timing.RETRY_TICKS));
+    }
+
+    /**
+     * An election takes syncs in turn, and would never end if it timed out before them. The disk is asked at each tick, since
+     * a stall that has ended says nothing of the next write.
+     */
+    private boolean awaitsSyncs() {
+        return leader == NOBODY && graceTicks++ < 3 * disk.writeNanos() / Timing.TICK_NANOS;
     }
 
     private void sendAfterSync(int member, Election message) {

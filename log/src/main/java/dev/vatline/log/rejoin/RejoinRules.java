@@ -11,13 +11,15 @@ public final class RejoinRules implements ElectionRules {
     private final int self;
     private final Persistence disk;
     private final VoteFloor floor;
+    private final RollCall rollCall;
     private final DesiredMembers desired;
     private final FirstElection firstElection = new FirstElection();
 
-    public RejoinRules(int self, Persistence disk, VoteFloor floor, DesiredMembers desired) {
+    public RejoinRules(int self, Persistence disk, VoteFloor floor, RollCall rollCall, DesiredMembers desired) {
         this.self = self;
         this.disk = disk;
         this.floor = floor;
+        this.rollCall = rollCall;
         this.desired = desired;
     }
 
@@ -43,32 +45,17 @@ public final class RejoinRules implements ElectionRules {
     }
 
     @Override
-    public List<Integer> standIns() {
-        return floor.allowsStandIns() ? possibleStandIns() : List.of();
+    public List<Integer> survivors() {
+        return floor.isOverridden() ? rollCall.survivors(disk.log().members()) : List.of();
     }
 
     /** The founders without whom this replica cannot win the group's first election. */
     public List<Integer> absentFounders() {
         LogPosition last = disk.log().last();
-        if (last.term() > 0 || floor.isAbove(last) || floor.wasRemoved() || !voters().contains(self)) {
+        if (last.term() > 0 || floor.isAbove(last) || floor.wasOverridden() || !voters().contains(self)) {
             return List.of();
         }
         return firstElection.absent(otherVoters(), disk.pledge().term());
-    }
-
-    /** The other voter of two, if an override would let a replica that has no vote stand in for it. */
-    public List<Integer> irreplaceableVoter() {
-        return floor.allowsStandIns() || possibleStandIns().isEmpty() ? List.of() : otherVoters();
-    }
-
-    private List<Integer> possibleStandIns() {
-        List<Integer> voters = voters();
-        if (voters.size() != 2 || !voters.contains(self) || desired.members().size() <= 2) {
-            return List.of();
-        }
-        return desired.members().stream()
-                .filter(member -> !voters.contains(member))
-                .toList();
     }
 
     private List<Integer> otherVoters() {

@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class VoteFloor {
     private static final int PATIENCE_TICKS = 20;
 
+    /** An override that has brought no leader lapses, so that it cannot meet a later outage. */
+    private static final int OVERRIDE_TICKS = 600;
+
     private LogPosition position = LogPosition.ORIGIN;
     private LogPosition committed = LogPosition.ORIGIN;
     private @Nullable RejoinCheck again;
     private int strandedTicks;
     private long heardCommitIndex;
-    private boolean wasRemoved;
-    private boolean allowsStandIns;
+    private boolean wasOverridden;
+    private int overrideTicksLeft;
 
     public boolean isAbove(LogPosition other) {
         return other.isBehind(position);
@@ -36,36 +39,41 @@ public final class VoteFloor {
     }
 
     public void raiseTo(RejoinCheck gate) {
-        committed = committed.max(gate.committed());
+        committed = committed.max(gate.answers().committed());
         position = position.max(gate.floor());
     }
 
-    /** For an operator's override. */
-    public void remove() {
-        position = LogPosition.ORIGIN;
-        committed = LogPosition.ORIGIN;
+    /** Takes an operator's word that the members which do not answer are gone. */
+    public void override() {
         again = null;
-        wasRemoved = true;
-        allowsStandIns = true;
+        wasOverridden = true;
+        overrideTicksLeft = OVERRIDE_TICKS;
     }
 
-    /** Whether an operator has said, since there was last a leader, that a voter which does not answer is gone. */
-    boolean allowsStandIns() {
-        return allowsStandIns;
+    /** Gives up what only the absent had, and nothing else. An override can have any replica elected, even a learner. */
+    public void settleFor(RejoinCheck check) {
+        committed = check.answers().committed();
+        position = check.answers().best().last();
+    }
+
+    /** Whether an override is in force. It ends with the next leader. */
+    public boolean isOverridden() {
+        return overrideTicksLeft > 0;
     }
 
     public void heardOfLeader() {
-        allowsStandIns = false;
+        overrideTicksLeft = 0;
     }
 
-    /** Whether an operator has said to go on without the members that are absent. */
-    boolean wasRemoved() {
-        return wasRemoved;
+    /** Whether an operator has ever said to go on without the members that are absent. */
+    boolean wasOverridden() {
+        return wasOverridden;
     }
 
     /** A replica is stranded while it is below the floor and has no leader. */
     public void tick(boolean isStranded, Supplier<RejoinCheck> newGate, DesiredMembers wishes) {
-        strandedTicks = isStranded ? Math.min(strandedTicks + 1, PATIENCE_TICKS) : 0;
+        overrideTicksLeft = Math.max(overrideTicksLeft - 1, 0);
+        strandedTicks = isStranded && !isOverridden() ? Math.min(strandedTicks + 1, PATIENCE_TICKS) : 0;
         if (strandedTicks < PATIENCE_TICKS) {
             again = null;
             return;

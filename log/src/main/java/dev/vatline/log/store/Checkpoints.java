@@ -12,8 +12,8 @@ public interface Checkpoints {
      * What a folder holds.
      *
      * @param mark null if it is empty
-     * @param hasUnlistedTables whether it has tables that its own list lacks. Either their write never finished, or the
-     *     end of the list is lost.
+     * @param hasUnlistedTables whether its last write is left out, since the tables or their record in its list are missing.
+     *     Either that write never finished, or it is lost.
      */
     record Contents(@Nullable Mark mark, boolean hasUnlistedTables) {}
 
@@ -23,6 +23,6 @@ public interface Checkpoints {
     /** Reads every byte, to find out whether the disk can. Changes nothing. */
     void readThrough(Disk folder);
 
-    /** An empty folder is an empty checkpoint. <b>This deletes unlisted tables.</b> */
+    /** An empty folder is an empty checkpoint. <b>This makes final what {@link #inspect} found</b>, and deletes unlisted tables. */
     Checkpoint open(Disk folder);
 }

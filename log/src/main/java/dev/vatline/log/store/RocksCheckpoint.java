@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.DbPath;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
@@ -48,6 +50,8 @@ final class RocksCheckpoint implements Checkpoint {
     /** A sweep ends at a larger row, whose point read is mostly copying anyway. */
     private static final int SWEPT_ROW_BYTES = 1 << 10;
 
+    private record Rollback(RocksManifest manifest, Mark mark) {}
+
     private final RealDisk folder;
     private final Options options;
     private final RocksDB database;
@@ -63,12 +67,39 @@ final class RocksCheckpoint implements Checkpoint {
     }
 
     static Checkpoints.Contents inspect(RealDisk folder, Options shared) {
+        try {
+            return inspect(folder, folder.path(), shared);
+        } catch (DamageException damage) {
+            return new Checkpoints.Contents(rollback(folder, shared, damage).mark, true);
+        }
+    }
+
+    /** The checkpoint as it was before its last write, if that alone is damaged. */
+    private static Rollback rollback(RealDisk folder, Options shared, DamageException damage) {
+        RocksManifest manifest = RocksManifest.withoutLastRecord(folder);
+        if (manifest == null) {
+            throw damage;
+        }
+        try (Options options = new Options(shared).setDbPaths(List.of(new DbPath(folder.path(), Long.MAX_VALUE)))) {
+            Mark mark =
+                    manifest.tryOut(draft -> inspect(folder, draft, options)).mark();
+            if (mark != null) {
+                return new Rollback(manifest, mark);
+            }
+        } catch (DamageException older) {
+            damage.addSuppressed(older);
+        }
+        throw damage;
+    }
+
+    /** @param list the folder that has the list of tables */
+    private static Checkpoints.Contents inspect(RealDisk folder, Path list, Options shared) {
         Set<String> tables = tables(folder);
         if (tables.isEmpty()) {
             return new Checkpoints.Contents(null, false);
         }
-        try (RocksCheckpoint checkpoint = new RocksCheckpoint(
-                folder, shared, RocksDB.openReadOnly(shared, folder.path().toString()))) {
+        try (RocksCheckpoint checkpoint =
+                new RocksCheckpoint(folder, shared, RocksDB.openReadOnly(shared, list.toString()))) {
             for (LiveFileMetaData listed : checkpoint.database.getLiveFilesMetaData()) {
                 String name = Path.of(listed.fileName()).getFileName().toString();
                 if (!tables.remove(name) || folder.path().resolve(name).toFile().length() != listed.size()) {
@@ -82,6 +113,12 @@ final class RocksCheckpoint implements Checkpoint {
     }
 
     static RocksCheckpoint open(RealDisk folder, Options shared) {
+        try {
+            inspect(folder, folder.path(), shared);
+        } catch (DamageException damage) {
+            rollback(folder, shared, damage).manifest.install();
+            LOGGER.warn("Took back the last write of a checkpoint, which the log repeats: {}", damage.getMessage());
+        }
         Drafts.delete(folder);
         boolean hasTables = !tables(folder).isEmpty();
         if (!hasTables) {
@@ -223,7 +260,7 @@ final class RocksCheckpoint implements Checkpoint {
         }
     }
 
-    private static RuntimeException translate(RealDisk folder, RocksDBException e) {
+    static RuntimeException translate(RealDisk folder, RocksDBException e) {
         Status status = e.getStatus();
         String message = "the checkpoint in " + folder + " failed: " + e.getMessage();
         // RocksDB tells a failed read from a failed write only in its words.
@@ -231,7 +268,10 @@ final class RocksCheckpoint implements Checkpoint {
             return new UnreadableException(message, new IOException(e));
         }
         boolean isMissingFile = message.contains("No such file or directory");
-        return status != null && status.getCode() == Status.Code.IOError && !isMissingFile
+        // It reports a file that it could not open as a bad option, or within a corruption.
+        boolean isIoError = (status != null && status.getCode() == Status.Code.IOError)
+                || Stream.of("IO error", "Direct I/O is not supported").anyMatch(message::contains);
+        return isIoError && !isMissingFile
                 ? new UncheckedIOException(message, new IOException(e))
                 : new DamageException(message, e);
     }

@@ -22,7 +22,7 @@ final class MemoryReplica implements Persistence, ElectionRules {
     boolean mayStand = true;
     boolean mayWin = true;
     LogPosition floor = LogPosition.ORIGIN;
-    List<Integer> standIns = List.of();
+    List<Integer> survivors = List.of();
     int packetBytes = Integer.MAX_VALUE;
     long writeNanos;
     int electionMessages;
@@ -169,7 +169,7 @@ final class MemoryReplica implements Persistence, ElectionRules {
     }
 
     @Override
-    public List<Integer> standIns() {
-        return standIns;
+    public List<Integer> survivors() {
+        return survivors;
     }
 }

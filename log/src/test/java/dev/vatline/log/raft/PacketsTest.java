@@ -36,7 +36,8 @@ final class PacketsTest {
             new Message.Ballot(6, true, false),
             new Message.TakeOver(5, POSITION),
             new Message.Ask(-77),
-            new Message.Answer(-77, 5, POSITION, LogPosition.ORIGIN, true, false, true, MEMBERS, List.of(1, 2), 9),
+            new Message.Answer(
+                    -77, 5, POSITION, LogPosition.ORIGIN, false, true, false, true, MEMBERS, List.of(1, 2), 9),
             new Message.SnapshotPart(5, 3, 9, true, new byte[] {8}),
             new Message.SnapshotProgress(5, 3, 10));
 

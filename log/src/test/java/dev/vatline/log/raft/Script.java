@@ -108,7 +108,7 @@ final class Script {
             case "retire" -> replica.mayStand = lastWord.equals("off");
             case "withhold" -> replica.mayWin = lastWord.equals("off");
             case "floor" -> replica.floor = new LogPosition(number, numbers.getLast());
-            case "stand-ins" -> replica.standIns = numbers;
+            case "survivors" -> replica.survivors = numbers;
             case "packet" -> replica.packetBytes = number * (LogEntry.OVERHEAD_BYTES + 1);
             case "propose" ->
                 LongStream.range(0, number).forEach(_ -> leading.propose(LogEntry.Kind.BATCH, new byte[1]));

@@ -3,12 +3,16 @@ package dev.vatline.log.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.vatline.log.raft.LogPosition;
+import dev.vatline.log.raft.Members;
 import dev.vatline.platform.disk.RealDisk;
 import dev.vatline.platform.disk.UnreadableException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -17,6 +21,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 
 final class RocksCheckpointTest {
     private record Written(byte[] key, byte[] value) implements Checkpoint.Change {}
@@ -94,6 +102,68 @@ final class RocksCheckpointTest {
         Files.delete(file);
         Files.createDirectory(file);
         assertThatThrownBy(() -> new RocksCheckpoints().inspect(disk)).isInstanceOf(UnreadableException.class);
+    }
+
+    /** That is what RocksDB leaves when the sync of a write's record fails. A large write has several tables. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aLastWriteThatLacksTablesIsTakenBackAsAWhole(int missing) {
+        RealDisk disk = RealDisk.at(folder);
+        Mark older = new Mark(new LogPosition(5, 1), Members.founders(List.of(0)), new BitSet());
+        Mark newer = new Mark(new LogPosition(9, 1), older.members(), new BitSet());
+        List<String> before;
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            checkpoint.write(List.of(older.toCell(), new Written(new byte[] {1}, new byte[] {1})));
+            before = disk.list();
+            checkpoint.write(List.of(
+                    newer.toCell(),
+                    new Written(new byte[] {1}, new byte[] {2}),
+                    new Written(new byte[] {2}, new byte[3 << 20])));
+        }
+        List<String> added = disk.list().stream()
+                .filter(name -> name.endsWith(".sst") && !before.contains(name))
+                .toList();
+        assertThat(added).hasSize(2);
+        added.reversed().subList(0, missing).forEach(disk::delete);
+        List<String> files = disk.list();
+
+        assertThat(new RocksCheckpoints().inspect(disk)).isEqualTo(new Checkpoints.Contents(older, true));
+        assertThat(disk.list()).isEqualTo(files);
+        for (int opening = 0; opening < 2; opening++) {
+            try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+                assertThat(Mark.of(checkpoint)).isEqualTo(older);
+                assertThat(checkpoint.get(new byte[] {1})).containsExactly(1);
+                assertThat(checkpoint.get(new byte[] {2})).isNull();
+            }
+        }
+    }
+
+    @Test
+    void anEarlierWriteThatLacksItsTableIsDamage() {
+        RealDisk disk = RealDisk.at(folder);
+        try (Checkpoint checkpoint = new RocksCheckpoints().open(disk)) {
+            for (int write = 0; write < 3; write++) {
+                checkpoint.write(List.of(Mark.origin(List.of(0)).toCell()));
+            }
+        }
+        disk.delete(find(disk, ".sst").getFileName().toString());
+
+        assertThatThrownBy(() -> new RocksCheckpoints().inspect(disk)).isInstanceOf(DamageException.class);
+        assertThatThrownBy(() -> new RocksCheckpoints().open(disk)).isInstanceOf(DamageException.class);
+    }
+
+    /** These are RocksDB's words when it cannot open CURRENT once, and twice. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Direct I/O is not supported by the specified DB.",
+                "Found options incompatible with filesystem: IO error: While open a file for random read: Input/output error"
+            })
+    void aFileThatCannotBeOpenedIsNoDamage(String words) {
+        Status status = new Status(Status.Code.InvalidArgument, Status.SubCode.None, words);
+
+        assertThat(RocksCheckpoint.translate(RealDisk.at(folder), new RocksDBException(words, status)))
+                .isInstanceOf(UncheckedIOException.class);
     }
 
     private static Path find(RealDisk disk, String kind) {

@@ -24,6 +24,9 @@ final class Machine implements Replica.Listener {
     Leadership leadership;
     int waiting;
 
+    /** Its own copy of the map, if there are {@link Keepers}. Otherwise it has the latest. */
+    Keepers.Seat seat;
+
     private final Group group;
     private Loop loop;
     private Ledger.Version version;
@@ -75,9 +78,12 @@ final class Machine implements Replica.Listener {
     }
 
     void readMap() {
-        replica.setMembers(group.wanted);
+        replica.setMembers(seat == null ? group.wanted : seat.wanted());
         replica.setRegions(group.regions);
-        replica.setMapVersion(group.mapVersion);
+        replica.setMapVersion(seat == null ? group.mapVersion : seat.version());
+        if (seat != null) {
+            replica.setLeaving(seat.leaving());
+        }
     }
 
     void kill() {

@@ -1,0 +1,14 @@
+# One failed sync destroyed a lone replica
+
+**How it showed.** On a real node, one sync of RocksDB's `MANIFEST` failed as a checkpoint was saved. Every later opening reported a missing table, and the kernel had to be restored from a backup.
+
+**Cause.** RocksDB deletes the tables of a write that failed, but the record that lists them stays readable. The older checkpoint and the whole log were still there.
+
+**The fix.** A checkpoint that is damaged is inspected again without its last record, in a draft folder. If that is sound, and the log follows its mark, the record is cut off and the log repeats the write.
+If not, nothing is changed. RocksDB's best-efforts recovery was the alternative, but a large write has several tables, and it must be taken back as a whole.
+
+Beside it, RocksDB reports a failure to open `CURRENT` as a bad option, which counted as damage: a sound checkpoint would have been discarded and refilled. Such words now count as a failing disk, which is tried again.
+
+**Cost.** Each opening of a checkpoint reads its list of tables once more.
+
+**Test.** `RocksCheckpointTest`.

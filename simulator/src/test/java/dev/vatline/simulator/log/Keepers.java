@@ -1,0 +1,131 @@
+package dev.vatline.simulator.log;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Stands in for the cluster's map and the nodes that follow it. Each node hears of a new map in its own time, opens a
+ * replica while its map names it, and deletes that replica when a move has ended.
+ */
+final class Keepers {
+    /** One version of the map. */
+    record Seat(long version, List<Integer> wanted, List<Integer> leaving) {
+        boolean names(int member) {
+            return wanted.contains(member) || leaving.contains(member);
+        }
+    }
+
+    private static final long TICK_NANOS = 50_000_000;
+
+    /** The chance that a node catches up with the map at one tick. */
+    double promptness = 1;
+
+    private final Group group;
+    private final SplittableRandom random;
+    private final Seat first;
+    private final Set<Machine> stopped = new HashSet<>();
+    private final long[] versionsAtStart;
+    private Seat latest;
+
+    Keepers(Group group, SplittableRandom random) {
+        this.group = group;
+        this.random = random;
+        first = new Seat(0, group.founders, List.of());
+        latest = first;
+        versionsAtStart = new long[group.machines.size()];
+        for (Machine machine : group.machines) {
+            machine.seat = first;
+            follow(machine);
+        }
+        tick();
+    }
+
+    Seat first() {
+        return first;
+    }
+
+    boolean isSettled() {
+        return latest.leaving.isEmpty() && group.machines.stream().allMatch(machine -> latest.equals(machine.seat));
+    }
+
+    /** Gives one replica to another node, in the same region if there are any. It may overtake a move, or undo one. */
+    void move() {
+        int place = random.nextInt(latest.wanted.size());
+        int from = latest.wanted.get(place);
+        List<Integer> spare = group.machines.stream()
+                .map(machine -> machine.id)
+                .filter(id -> !latest.wanted.contains(id))
+                .filter(id -> group.regions.isEmpty() || group.regions.get(id).equals(group.regions.get(from)))
+                .toList();
+        Integer to = spare.get(random.nextInt(spare.size()));
+        List<Integer> wanted = new ArrayList<>(latest.wanted);
+        wanted.set(place, to);
+        List<Integer> leaving = new ArrayList<>(latest.leaving);
+        leaving.add(from);
+        leaving.remove(/* element */ to);
+        publish(wanted, leaving);
+    }
+
+    /** Cuts a node's power, and keeps it off. */
+    void stop(Machine machine) {
+        stopped.add(machine);
+        if (machine.isUp()) {
+            machine.losePower();
+        }
+    }
+
+    void start(Machine machine) {
+        if (stopped.remove(machine)) {
+            versionsAtStart[machine.id] = latest.version;
+            follow(machine);
+        }
+    }
+
+    private void publish(List<Integer> wanted, List<Integer> leaving) {
+        latest = new Seat(latest.version + 1, List.copyOf(wanted), List.copyOf(leaving));
+        group.wanted = latest.wanted;
+    }
+
+    private void tick() {
+        for (Machine machine : group.machines) {
+            if (stopped.contains(machine) || (machine.isUp() && machine.process.isPaused())) {
+                continue;
+            }
+            if (!latest.equals(machine.seat) && random.nextDouble() < promptness) {
+                machine.seat = latest;
+                follow(machine);
+            }
+            Seat seat = machine.seat;
+            if (machine.leadership != null && !seat.leaving.isEmpty()) {
+                machine.leadership.confirmMembers(seat.wanted, () -> {
+                    if (seat.equals(latest)) {
+                        publish(seat.wanted, List.of());
+                    }
+                });
+            }
+        }
+        group.timeline.after(TICK_NANOS, this::tick);
+    }
+
+    private void follow(Machine machine) {
+        boolean isMapRecent = machine.seat.version >= versionsAtStart[machine.id];
+        if (machine.seat.names(machine.id)) {
+            if (machine.isUp()) {
+                machine.readMap();
+            } else {
+                machine.start();
+            }
+            machine.replica.setMayFound(isMapRecent);
+            return;
+        }
+        if (machine.isUp()) {
+            machine.kill();
+        }
+        if (isMapRecent) {
+            machine.disk.erase();
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.vatline.simulator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.log.LogTuning;
+import dev.vatline.log.ReplicaStatus.Role;
+import dev.vatline.simulator.machine.SimulatedDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An override goes on with the replicas that answer, and with all that they have. The ledger checks that nothing is lost. */
+final class SurvivorsTest {
+    private Group group = Group.started(1, 3, LogTuning.TINY);
+
+    @Test
+    void aReplicaWithNoVoteMayHaveTheLongerLog() {
+        group.isolate(2);
+        group.run(5000);
+        group.blocked.clear();
+        group.blocked.addAll(List.of(List.of(0, 1), List.of(1, 0)));
+        group.leader().write();
+        group.run(800);
+        group.machine(0).destroy();
+        group.run(10_000);
+
+        assertThat(group.machine(1).status().awaited()).containsExactly(0);
+        override();
+        group.commit(1);
+        assertThat(group.leader().status().voters()).containsExactly(1, 2);
+    }
+
+    @Test
+    void theLastOfThreeGoesOnAloneAndIsJoinedAgain() {
+        group.machine(2).destroy();
+        group.run(6000);
+        group.commit(10);
+        group.machine(0).destroy();
+        group.run(6000);
+
+        override();
+        group.commit(10);
+        group.want(List.of(1, 3, 4));
+        List.of(3, 4).forEach(id -> group.machine(id).start());
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    /** The other two may only be cut off. */
+    @Test
+    void oneVoterOfThreeDoesNotGoOnAndSaysWhy() {
+        Machine third = group.machine(2);
+        group.isolate(third.id);
+        third.kill();
+        third.start();
+        group.run(6000);
+
+        assertThat(third.replica.overrideGate()).isTrue();
+        group.run(10_000);
+        assertThat(third.leadership).isNull();
+        assertThat(third.status().problem()).contains("members [0, 1] are most of its voters");
+        group.commit(10);
+        group.blocked.clear();
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    /** The only voter elsewhere is dead, so the newcomer holds the copy in another region before it has a vote. */
+    @Test
+    void whatOnlyAGuestInAnotherRegionHasIsKept() {
+        startWithTwoVotersInTheEast();
+        group.commit(5);
+        group.isolate(2);
+        group.machine(0).write();
+        group.want(List.of(0, 1, 3));
+        group.machine(3).start();
+        group.stepUntil("a commit on the guest's copy", () -> group.ledger.released() > 5);
+        List.of(0, 1).forEach(id -> group.machine(id).destroy());
+        group.blocked.clear();
+        group.run(10_000);
+
+        override();
+        group.commit(1);
+    }
+
+    @Test
+    void aNewLeaderUsesTheNewcomerWhenItsOnlyVoterElsewhereIsDead() {
+        startWithTwoVotersInTheEast();
+        group.machine(2).destroy();
+        group.isolate(group.leader().id);
+        group.run(2000);
+        group.blocked.clear();
+        group.want(List.of(0, 1, 3));
+        group.machine(3).start();
+
+        group.commit(1);
+        group.awaitHealth();
+    }
+
+    /** It led a term that the others have forgotten, or never heard of. Its entries must not pass for theirs. */
+    @Test
+    void aLeaderThatReturnsAfterAnOverrideIsNotTakenToMatch() {
+        Machine first = group.machine(0);
+        Machine second = group.machine(1);
+        group.run(2000);
+        SimulatedDisk.Image old = second.disk.copy();
+        group.isolate(2);
+        first.replica.standAgain();
+        group.commit(3);
+        group.run(1500);
+        List.of(first, second).forEach(Machine::kill);
+        second.disk.restore(old);
+        group.blocked.clear();
+        second.start();
+        group.run(2000);
+        assertThat(second.status().role()).isEqualTo(Role.WAITING);
+
+        group.ledger.acceptLoss();
+        override();
+        group.commit(3);
+        first.start();
+        group.awaitHealth();
+        group.checkEveryReplica();
+    }
+
+    private void startWithTwoVotersInTheEast() {
+        group = new Group(1, 3, 4, LogTuning.TINY);
+        group.regions = List.of("east", "east", "west", "west");
+        group.founders.forEach(id -> group.machine(id).start());
+        group.awaitHealth();
+    }
+
+    private void override() {
+        assertThat(group.machines.stream().filter(Machine::isUp).map(machine -> machine.replica.overrideGate()))
+                .contains(true);
+    }
+}

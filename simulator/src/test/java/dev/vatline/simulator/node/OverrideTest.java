@@ -1,0 +1,88 @@
+package dev.vatline.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.client.Client;
+import dev.vatline.log.raft.LogEntry;
+import dev.vatline.log.raft.Message;
+import dev.vatline.log.raft.Packets;
+import dev.vatline.node.admin.AdminRequest;
+import dev.vatline.node.charter.Amendment;
+import dev.vatline.node.charter.Charter;
+import dev.vatline.node.peer.PeerMessage;
+import dev.vatline.simulator.SimulatedNode;
+import dev.vatline.simulator.World;
+import dev.vatline.simulator.node.Traffic.Tally;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The manual sends an operator to `vatline override` in each of these cases. An intact replica has every commit. */
+class OverrideTest {
+    private World world;
+    private Client client;
+    private Tally tally;
+    private boolean isMoment;
+
+    @Test
+    void aRegionIsLostForGoodWhileAMoveGivesItTwoOfFourVoters() {
+        start(World.plan().spreadReplicas().start());
+        drainUntilVoters("south-0", 4);
+        world.nodesIn("south").forEach(SimulatedNode::destroy);
+
+        assertOverrideResumesService();
+    }
+
+    @Test
+    void aNodeIsLostForGoodAndThenOneOfTheTwoThatRemain() {
+        start(World.plan().regions("east").start());
+        world.node("east-2").destroy();
+        world.run(Duration.ofSeconds(10));
+        world.node("east-1").destroy();
+
+        assertOverrideResumesService();
+    }
+
+    @Test
+    void withOneReplicaTheDestinationOfAMoveIsLostForGood() {
+        start(World.plan().regions("east").replicas(1).start());
+        drainUntilVoters("east-0", 2);
+        world.nodes().get(world.map().kernel(0).replicas().getFirst()).destroy();
+
+        assertOverrideResumesService();
+    }
+
+    private void start(World started) {
+        world = started;
+        client = world.clientProcess("caller", "east", options -> options.onKernel(0))
+                .client();
+        tally = client.await(Traffic.create(client, "tally", 0));
+        client.await(tally.count(1));
+    }
+
+    private void drainUntilVoters(String node, int voters) {
+        world.network()
+                .tap((_, _, packet) -> isMoment |= PeerMessage.isDatagram(packet)
+                        && PeerMessage.decode(packet) instanceof PeerMessage.Replication replication
+                        && replication.group() == 0
+                        && Packets.decode(replication.packet()) instanceof Message.Append append
+                        && append.entries().stream()
+                                .anyMatch(entry -> entry.kind() == LogEntry.Kind.MEMBERS
+                                        && entry.members().voters().size() == voters));
+        new Operator(world, "east").amend(new Amendment.Drain(node));
+        world.runUntil(() -> isMoment);
+    }
+
+    private void assertOverrideResumesService() {
+        world.run(Duration.ofSeconds(15));
+        Operator operator = new Operator(world, "east");
+        operator.ask(new AdminRequest.OverrideGate(Charter.KEEPERS));
+        Object reply = operator.ask(new AdminRequest.OverrideGate(0));
+        CompletableFuture<Long> answer = client.future(tally.count(2));
+        world.run(Duration.ofMinutes(5));
+
+        assertThat(answer)
+                .as("a call after the override, which answered %s", reply)
+                .isCompletedWithValue(2L);
+    }
+}
