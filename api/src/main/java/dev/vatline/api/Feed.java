@@ -53,7 +53,7 @@ public final class Feed {
     }
 
     /**
-     * Acknowledges and deletes the entries up to a position, and gives the next 1 to 500. If there are none, the result
+     * Acknowledges and deletes the entries up to a position, and gives the next 1 to 500, fewer if they are large. If there are none, the result
      * waits for one.
      *
      * @throws UnknownPosition if later entries have been acknowledged, or this feed has no such position
@@ -65,12 +65,12 @@ public final class Feed {
                     .formatted(after, head.acknowledged, head.last));
         }
         for (long number = head.acknowledged.number + 1; number <= after.number; number++) {
-            feed.remove(number);
+            CurrentTurn.get().removeHandedOut(feed, number);
         }
         if (after.number < head.last) {
             save(feed, new Head<>(after, head.last, Optional.empty()));
-            return Promise.of(feed.read(feed.range(after.number + 1, null), MOST_ENTRIES).rows().stream()
-                    .map(row -> row.value().entry.orElseThrow())
+            return Promise.of(CurrentTurn.get().handOut(feed, feed.range(after.number + 1, null), MOST_ENTRIES).stream()
+                    .map(slot -> slot.entry.orElseThrow())
                     .toList());
         }
         Deferred<List<Entry<T>>> awaited = head.awaited.orElseGet(CurrentTurn.get()::newPromise);

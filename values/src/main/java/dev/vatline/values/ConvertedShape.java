@@ -3,6 +3,7 @@ package dev.vatline.values;
 import dev.vatline.api.Conversion;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,11 @@ public final class ConvertedShape implements Shape {
         return type;
     }
 
+    /** The program's class that converts it. */
+    public Class<?> converter() {
+        return conversion.getClass();
+    }
+
     /** What is written. */
     public Shape saved() {
         Shape shape = saved;
@@ -93,7 +100,9 @@ public final class ConvertedShape implements Shape {
         Object written = save(value);
         RoundTrip.require(written, saved());
         Object again = restore(written);
-        if (!(hasEquals ? again.equals(value) : RoundTrip.isSame(save(again), written))) {
+        if (!(hasEquals
+                ? again.equals(value) && keeps(written, save(again))
+                : RoundTrip.isSame(save(again), written))) {
             throw ValueException.unsupported(conversion.getClass().getSimpleName() + " would not restore this "
                     + describe() + " as it is: " + Values.quote(value.toString()));
         }
@@ -102,7 +111,39 @@ public final class ConvertedShape implements Shape {
     @Override
     public @Nullable Object read(ValueReader in) {
         Object written = saved().read(in);
-        return written == null ? null : restore(written);
+        Object value = written == null ? null : restore(written);
+        if (value != null && in.isSaved() && !keeps(written, save(value))) {
+            throw new ValueException(
+                    ValueException.Kind.WOULD_LOSE_DATA,
+                    conversion.getClass().getSimpleName() + " would change the saved " + describe());
+        }
+        return value;
+    }
+
+    /** Whether what is saved again says all that was read. A component that an earlier version lacked may be filled in. */
+    private static boolean keeps(@Nullable Object read, @Nullable Object again) {
+        if (read instanceof BigDecimal number && again instanceof BigDecimal other) {
+            return number.compareTo(other) == 0;
+        } else if (read instanceof Optional<?> one && again instanceof Optional<?> other) {
+            return one.isEmpty() || keeps(one.get(), other.orElse(null));
+        } else if (read instanceof Record && again != null && again.getClass() == read.getClass()) {
+            RecordType record = RecordType.of(read.getClass());
+            return IntStream.range(0, record.names().size())
+                    .allMatch(i -> isBlank(record.component(read, i))
+                            || keeps(record.component(read, i), record.component(again, i)));
+        } else if (read instanceof List<?> items && again instanceof List<?> others) {
+            return items.size() == others.size()
+                    && IntStream.range(0, items.size()).allMatch(i -> keeps(items.get(i), others.get(i)));
+        }
+        return RoundTrip.isSame(read, again);
+    }
+
+    private static boolean isBlank(@Nullable Object component) {
+        return component == null
+                || component.equals(false)
+                || (component instanceof Number number && number.doubleValue() == 0)
+                || (component instanceof Collection<?> items && items.isEmpty())
+                || (component instanceof Map<?, ?> map && map.isEmpty());
     }
 
     @Override

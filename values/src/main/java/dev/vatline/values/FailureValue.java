@@ -1,7 +1,9 @@
 package dev.vatline.values;
 
 import dev.vatline.api.Failure;
+import java.util.Arrays;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Failure} as it is written. */
 record FailureValue(Failure.Certainty certainty, String type, String message, String origin, Optional<String> details) {
@@ -9,6 +11,7 @@ record FailureValue(Failure.Certainty certainty, String type, String message, St
     private record Plain(Failure.Certainty certainty, String type, String message, String origin) {}
 
     static Record of(Failure failure) {
+        requireAll(failure.certainty(), failure.type(), failure.message(), failure.origin());
         return failure.details().isEmpty()
                 ? new Plain(failure.certainty(), failure.type(), failure.message(), failure.origin())
                 : new FailureValue(
@@ -20,9 +23,13 @@ record FailureValue(Failure.Certainty certainty, String type, String message, St
     }
 
     Failure toFailure() {
-        if (certainty == null || type == null || message == null || origin == null) {
+        requireAll(certainty, type, message, origin);
+        return new Failure(certainty, type, message, origin, details.orElse(""));
+    }
+
+    private static void requireAll(@Nullable Object... parts) {
+        if (Arrays.asList(parts).contains(null)) {
             throw ValueException.wrongType("a failure needs a certainty, a type, a message and an origin");
         }
-        return new Failure(certainty, type, message, origin, details.orElse(""));
     }
 }

@@ -112,7 +112,9 @@ final class NamedPromise<T extends @Nullable Object> implements Promise<T>, Invo
 
     private @Nullable Object decode(Value data) {
         try {
-            return Values.decode(data, value, handle.scope(), handle.scope()::foundInResult);
+            return handle.scope()
+                    .<@Nullable Object>decoding(
+                            data, () -> Values.decode(data, value, handle.scope(), handle.scope()::foundInResult));
         } catch (RuntimeException error) {
             throw handle.scope().unreadable(error);
         }

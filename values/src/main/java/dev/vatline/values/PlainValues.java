@@ -14,7 +14,8 @@ public final class PlainValues {
 
     private PlainValues() {}
 
-    /** Maps, lists, strings, numbers and booleans. A reference is a map from {@code $reference} to its name. */
+    /** Maps, lists, strings, numbers and booleans. A reference is a map from {@code $reference} to its name. A record
+     * or an object that is past its first form has that under {@code @form}. */
     public static @Nullable Object of(Value value) {
         return value.bytes().length == 0 ? null : ValueReader.read(value, PlainValues::item);
     }
@@ -55,6 +56,9 @@ public final class PlainValues {
             }
             case FIELDS -> {
                 Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+                if (in.form() > 1) {
+                    fields.put("@form", (long) in.form());
+                }
                 for (String name = in.nextField(); name != null; name = in.nextField()) {
                     fields.put(name, item(in));
                 }

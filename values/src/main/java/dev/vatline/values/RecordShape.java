@@ -3,10 +3,12 @@ package dev.vatline.values;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,16 @@ public final class RecordShape implements Shape {
         return found;
     }
 
+    /** What was saved in its place at first. */
+    public Shape firstForm() {
+        Shape first = this;
+        Set<Class<?>> seen = new HashSet<>();
+        while (first instanceof RecordShape later && !later.migrations().isEmpty() && seen.add(later.type)) {
+            first = later.migrations().getFirst().earlier();
+        }
+        return first;
+    }
+
     @Override
     public Object read(ValueReader in) {
         int form = in.form();
@@ -73,7 +85,8 @@ public final class RecordShape implements Shape {
         }
         Migrator migration = migrations().get(form - 1);
         UnknownComponents outer = in.onUnknown(UnknownComponents.REFUSE);
-        Object old = migration.earlier() instanceof RecordShape fields
+        // What was saved in this record's place may have been a record that has since gained migrations of its own.
+        Object old = migration.earlier() instanceof RecordShape fields && (form > 1 || fields.type == type)
                 ? fields.readFields(in)
                 : in.value(migration.earlier());
         in.onUnknown(outer);
@@ -127,7 +140,11 @@ public final class RecordShape implements Shape {
                 values[i] = in.absent(shapes.get(i));
             }
         }
+        Snapshot before = in.isSaved() ? Snapshot.of(values) : Snapshot.NOTHING;
         Object made = record.make(values);
+        if (before.isOutdated()) {
+            throw wouldChange("collections");
+        }
         if (in.isSaved()) {
             requireUnchanged(made, values, present);
         }
@@ -144,12 +161,16 @@ public final class RecordShape implements Shape {
                     && values[i] != null
                     && !RoundTrip.isSame(values[i], record.component(made, i))
                     && !Optional.empty().equals(values[i])) {
-                throw new ValueException(
-                        ValueException.Kind.WOULD_LOSE_DATA,
-                        "the constructor of " + describe() + " would change the saved "
-                                + record.names().get(i) + ". To convert it, add a @Migration");
+                throw wouldChange(record.names().get(i));
             }
         }
+    }
+
+    private ValueException wouldChange(String what) {
+        return new ValueException(
+                ValueException.Kind.WOULD_LOSE_DATA,
+                "the constructor of " + describe() + " would change the saved " + what
+                        + ". To convert it, add a @Migration");
     }
 
     private @Nullable Object component(ValueReader in, Shape shape, String name) {

@@ -9,6 +9,8 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -21,6 +23,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.Spliterator;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +111,12 @@ public final class RoundTrip {
                 throw error.in(shape.describe() + "." + type.names().get(i));
             }
         }
+        Snapshot before = Snapshot.of(components);
         Object again = type.make(components);
+        if (before.isOutdated()) {
+            throw ValueException.unsupported("the constructor of " + shape.describe()
+                    + " would change a collection each time that it is read: convert it in a static method instead");
+        }
         for (int i = 0; i < components.length; i++) {
             if (!isSame(components[i], type.component(again, i))) {
                 throw ValueException.unsupported("the constructor of " + shape.describe() + " would change "
@@ -167,7 +175,9 @@ public final class RoundTrip {
 
     /** Items that were changed inside a set can have become equal, or have left their order. */
     private static void requireDistinct(Set<?> set, boolean isSorted, Shape item) {
-        if (isSorted && !item.hasNaturalOrder()) {
+        if (!isSorted && set.getClass().getEnclosingClass() == Collections.class && hasComparator(set.spliterator())) {
+            throw wouldChange(set, "it is a view of a sorted set or map with a comparator, so copy it to a list");
+        } else if (isSorted && !item.hasNaturalOrder()) {
             throw wouldChange(set, "declare its items or keys as a type that is Comparable");
         }
         boolean canChange = !(item instanceof Scalar || item instanceof EnumShape || item instanceof Shape.RemoteOf);
@@ -176,10 +186,20 @@ public final class RoundTrip {
         }
     }
 
+    /** The JDK's wrappers hide what they wrap, but pass on its spliterator. */
+    private static boolean hasComparator(Spliterator<?> items) {
+        return items.hasCharacteristics(Spliterator.SORTED)
+                && items.getComparator() != null
+                && !items.getComparator().equals(Comparator.naturalOrder());
+    }
+
     private static void plain(Object value) {
         if (value instanceof List<?>) {
             items(value, Scalar.ANY);
         } else if (value instanceof Map<?, ?> map && !(map instanceof SortedMap)) {
+            if (map.keySet().stream().anyMatch(Objects::isNull)) {
+                throw wouldChange(value, "where the declared type is Object, a map cannot have a null key");
+            }
             entries(map, Scalar.STRING, Scalar.ANY);
         } else if (!PLAIN_TYPES.contains(value.getClass())
                 && !(value instanceof Resolver)

@@ -4,6 +4,7 @@ import dev.vatline.api.Remote;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** All that values and proxies need from their holder, which is a vat's turn or a client. */
@@ -46,6 +47,14 @@ public interface Scope {
     /** What to throw when a promise's value cannot be read as its declared type. */
     default RuntimeException unreadable(RuntimeException error) {
         return error;
+    }
+
+    /** Comes before a result is written. */
+    default void prepareResult(ValueWriter out) {}
+
+    /** Reads a value that has been saved, which its holder must be able to do whatever its size. */
+    default <T extends @Nullable Object> T decoding(Value saved, Supplier<T> read) {
+        return read.get();
     }
 
     /** Hears of the components of a promise's value that its declared type lacks. They are skipped unless this throws. */

@@ -164,7 +164,7 @@ public final class ValueWriter {
         int offset = out.size();
         int mutableCount = repeats == null ? 0 : repeats.mutableCount();
         switch (value) {
-            case Record record -> record(record, kept == null ? List.of() : kept.of(record));
+            case Record record -> record(record, kept == null ? List.of() : kept.toWrite(record));
             case byte[] data -> out.bytes(Cbor.BYTES, data);
             case Collection<?> items -> items(items);
             case Map<?, ?> map -> entries(map);

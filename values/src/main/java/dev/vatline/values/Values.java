@@ -13,7 +13,10 @@ public final class Values {
 
     /** Throws a {@link ValueException} if the object is not a value, or is too large or too deep. */
     public static Value encode(@Nullable Object object, Scope scope) {
-        return ValueWriter.write(scope, out -> out.value(object));
+        return ValueWriter.write(scope, out -> {
+            scope.prepareResult(out);
+            out.value(object);
+        });
     }
 
     public static @Nullable Object decode(Value value, Type type, Scope scope) {

@@ -1,5 +1,6 @@
 package dev.vatline.api.spi;
 
+import dev.vatline.api.Cursor;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
@@ -9,6 +10,7 @@ import dev.vatline.api.Table;
 import dev.vatline.api.Timer;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,15 @@ public abstract class CurrentTurn {
     public abstract Directory directory();
 
     public abstract <K, V> Table<K, V> table(Durable<?> owner);
+
+    /**
+     * The first values of a range, as many as one result can easily carry, and at least one. The turn must pass them on,
+     * and they keep any components that this version does not know.
+     */
+    public abstract <K, V> List<V> handOut(Table<K, V> table, Cursor range, int limit);
+
+    /** Removes a row that an earlier turn handed out whole, so nothing is lost with it. */
+    public abstract <K> void removeHandedOut(Table<K, ?> table, K key);
 
     public abstract <T extends Remote> T export(Class<T> type, T object);
 

@@ -45,6 +45,9 @@ final class SqliteExport implements CutReader.Listener {
     private final Connection database;
     private final Map<String, PreparedStatement> inserts = new HashMap<>();
     private final Map<Long, String> vatNames = new HashMap<>();
+    private final Map<Long, String> programs = new HashMap<>();
+    private final Map<Long, String> classNames = new HashMap<>();
+    private final KeyTypes keyTypes = new KeyTypes();
 
     private SqliteExport(Connection database) {
         this.database = database;
@@ -58,6 +61,7 @@ final class SqliteExport implements CutReader.Listener {
             statement.executeUpdate(TABLES);
             SqliteExport export = new SqliteExport(database);
             export.insert("cut", backup.manifest().started().toString());
+            backup.list(export.keyTypes);
             backup.list(export);
             statement.executeUpdate(FINISH);
             database.commit();
@@ -67,11 +71,13 @@ final class SqliteExport implements CutReader.Listener {
     @Override
     public void vat(long vat, String name, String program, int kernel) {
         vatNames.put(vat, name);
+        programs.put(vat, program);
         insert("vats", name, Names.show(vat), program, kernel);
     }
 
     @Override
     public void object(long vat, long object, Value state) {
+        classNames.put(object, PlainValues.label(state.bytes()).intern());
         insert(
                 "objects",
                 vatNames.get(vat),
@@ -83,7 +89,11 @@ final class SqliteExport implements CutReader.Listener {
     @Override
     public void row(long vat, long object, byte[] rowKey, Value value) {
         byte[] key = TableKeys.key(rowKey);
-        Object shown = TableKeys.parts(key)
+        Object shown = keyTypes.parts(
+                        programs.getOrDefault(vat, ""),
+                        classNames.getOrDefault(object, ""),
+                        TableKeys.table(rowKey),
+                        key)
                 .map(parts -> parts.size() == 1 ? parts.getFirst() : json(parts))
                 .orElse(key);
         insert(

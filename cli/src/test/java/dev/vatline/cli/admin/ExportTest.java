@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,6 +143,37 @@ class ExportTest {
         Files.writeString(backup.resolve("kernel-2"), "cut short");
         assertThatThrownBy(() -> export(backup, folder.resolve("other.db"))).hasMessageContaining("incomplete");
         assertThat(folder.toFile().list()).containsExactlyInAnyOrder("backup", "odd ?name#.db");
+    }
+
+    @Test
+    void aRecordsFormAndADeployedProgramsKeysAreShown() throws Exception {
+        Path classes = Files.createDirectories(folder.resolve("program/app"));
+        Files.writeString(classes.resolve("Journal.java"), """
+                package app; import dev.vatline.api.*;
+                record Amount(long units) { @Migration(from = 1) static Amount of(long cents) { return new Amount(cents * 10); } }
+                record Moment(long nanos, String note) {}
+                interface Book extends Remote {}
+                public class Journal extends Durable<Void> implements Book {
+                  Table<Moment, Amount> amounts = table();
+                  public Journal() { amounts.put(new Moment(1798761600000000000L, "a\\1b"), new Amount(100)); } }""");
+        assertThat(ToolProvider.getSystemJavaCompiler()
+                        .run(
+                                null,
+                                null,
+                                null,
+                                "-proc:none",
+                                classes.resolve("Journal.java").toString()))
+                .isZero();
+        World world = World.plan().regions("east").start();
+        world.deploy("app", classes.getParent());
+        Client client = world.client("east");
+        client.await(client.create(
+                "journal", Remote.class, Blueprint.of("app.Journal").fromProgram("app")));
+        Path file = folder.resolve("forms.db");
+        export(backUp(world, "backup"), file);
+
+        assertThat(ask(file, "SELECT key || value FROM rows"))
+                .isEqualTo("[1798761600000000000,\"a\\u0001b\"]{\"@form\":2,\"units\":100}");
     }
 
     private static List<Purse> open(World world, Client client) {

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Finds what programs have saved and sent in a consistent cut, each thing exactly once. It changes nothing. */
 public final class CutReader {
@@ -52,6 +53,9 @@ public final class CutReader {
         void step(long vat, long object, Value message, OptionalLong deadlineMillis);
 
         void call(Stage stage, Call call);
+
+        /** A row of a kernel's host, which is read only if it is asked for. */
+        default void hostRow(byte[] key, Supplier<Value> value) {}
     }
 
     /** The spaces that grow with the data. */
@@ -132,9 +136,11 @@ public final class CutReader {
             } else if (space == Space.OBJECT_ROWS.code()) {
                 long object = ByteBuffer.wrap(row.key()).getLong(1);
                 Long vat = vatOfObject.get(object);
+                byte[] key = Arrays.copyOfRange(row.key(), 1 + Long.BYTES, row.key().length);
                 if (vat != null) {
-                    byte[] key = Arrays.copyOfRange(row.key(), 1 + Long.BYTES, row.key().length);
                     listener.row(vat, object, key, Value.read(open(row)));
+                } else if (Names.isHost(object)) {
+                    listener.hostRow(key, () -> Value.read(open(row)));
                 }
             }
         }

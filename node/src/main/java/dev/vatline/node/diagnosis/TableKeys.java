@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
+import dev.vatline.runtime.vat.KeyCodec;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,7 +25,7 @@ import java.util.stream.IntStream;
 public final class TableKeys {
     /** Eight bytes with the sign flipped, or text that ends with a zero and a one. */
     private static final Pattern PART =
-            Pattern.compile("(?s)\\G(?:((?:[\\x80-\\x87].|\\x7F\\xFF).{6})|([^\\x00-\\x1F]*+)\\x00\\x01)");
+            Pattern.compile("(?s)\\G(?:((?:[\\x80-\\x87].|\\x7F\\xFF).{6})|([^\\x00-\\x08\\x0E-\\x1F]*+)\\x00\\x01)");
 
     private TableKeys() {}
 
@@ -38,7 +40,27 @@ public final class TableKeys {
     }
 
     /** A key's strings and numbers, or nothing if it has other parts. */
+    public static Optional<List<Object>> parts(byte[] key, List<String> types) {
+        List<Object> parts = new ArrayList<>();
+        ByteBuffer in = ByteBuffer.wrap(key);
+        for (String type : types) {
+            switch (type.toLowerCase(Locale.ROOT)) {
+                case "byte", "short", "int", "integer", "long", "localdate" -> parts.add(in.getLong() ^ Long.MIN_VALUE);
+                case "instant" -> parts.addAll(List.of(in.getLong() ^ Long.MIN_VALUE, in.getLong() ^ Long.MIN_VALUE));
+                case "string", "enum", "currency" -> parts.add(new String(KeyCodec.unescape(in), UTF_8));
+                default -> {
+                    return Optional.empty();
+                }
+            }
+        }
+        return in.hasRemaining() ? Optional.empty() : Optional.of(parts);
+    }
+
+    /** As above, going by its bytes alone. */
     public static Optional<List<Object>> parts(byte[] key) {
+        if (key.length == Long.BYTES && !(key[6] == 0 && key[7] == 1)) {
+            return parts(key, List.of("long"));
+        }
         List<Object> parts = new ArrayList<>();
         Matcher part = PART.matcher(new String(key, ISO_8859_1));
         int end = 0;

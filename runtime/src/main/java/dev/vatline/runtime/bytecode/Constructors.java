@@ -172,15 +172,16 @@ final class Constructors {
         };
     }
 
+    static boolean mayChange(FieldInstruction access) {
+        return access.opcode() == Opcode.PUTFIELD
+                || (access.opcode() == Opcode.GETFIELD
+                        && CONTAINER.matcher(access.type().stringValue()).matches());
+    }
+
     private void noteEffects(CodeElement element) {
         switch (element) {
             case FieldInstruction access
-            when access.owner().equals(model.thisClass())
-                    && (access.opcode() == Opcode.PUTFIELD
-                            || (access.opcode() == Opcode.GETFIELD
-                                    && CONTAINER
-                                            .matcher(access.type().stringValue())
-                                            .matches())) ->
+            when access.owner().equals(model.thisClass()) && mayChange(access) ->
                 constructed.add(access.name().stringValue());
             case InvokeInstruction call
             when call.owner().equals(model.thisClass()) -> follow(call.name().stringValue());

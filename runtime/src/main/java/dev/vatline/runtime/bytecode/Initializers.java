@@ -11,6 +11,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
@@ -72,6 +73,15 @@ public final class Initializers {
     public static boolean isConstructed(Field field, Class<?> type) {
         return METHODS.get(type).containsKey(CONSTRUCTED + field.getName())
                 || (type != field.getDeclaringClass() && isConstructed(field, type.getSuperclass()));
+    }
+
+    public static boolean hasInitializer(Field field) {
+        return METHODS.get(field.getDeclaringClass()).containsKey(INITIAL + field.getName());
+    }
+
+    /** Whether an instruction sets a field, or gets a container from it that could then be filled. */
+    public static boolean mayChange(FieldInstruction access) {
+        return Constructors.mayChange(access);
     }
 
     /** Runs a field's initializer, and throws what it throws. Returns {@code otherwise} if it has none. */

@@ -34,7 +34,7 @@ record Builder(
                 jars.put(digest, jar);
             }
         }
-        if (sent.isEmpty() && !jars.containsKey(wanted.current())) {
+        if (!jars.containsKey(wanted.current())) {
             throw new Refusals.NoSuchProgram(program);
         }
         installed.put(program, wanted);

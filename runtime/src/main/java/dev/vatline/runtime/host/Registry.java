@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,7 +77,7 @@ record Registry(
     Optional<Schema> check(String name, byte[] jar, FrontDesk.Intent intent) {
         String digest = Jar.digest(jar);
         if (intent == FrontDesk.Intent.DEPLOY && programs.get(name) == null) {
-            return Optional.of(Schema.of(cache.get(digest, () -> jar).durableTypes()));
+            return Optional.of(schemaOf(digest, jar));
         }
         Registration before = settled(name);
         if (digest.equals(before.digest(before.current()))) {
@@ -86,7 +87,7 @@ record Registry(
         }
         Schema saved = saved(name, before);
         Collection<ObjectType> types = cache.get(digest, () -> jar).durableTypes();
-        Upgrade upgrade = new Upgrade(saved, Schema.of(types));
+        Upgrade upgrade = new Upgrade(saved, Schema.of(jar, types));
         List<Upgrade.Problem> problems = upgrade.problems(intent == FrontDesk.Intent.UPGRADE_WITH_REMOVALS);
         if (!problems.isEmpty()) {
             throw new Refusals.UpgradeRefused(
@@ -159,7 +160,7 @@ record Registry(
         List<String> digests = at.digests();
         int current = at.current();
         if (!digests.contains(digest)) {
-            Schema schema = Schema.of(cache.get(digest, () -> jar).durableTypes());
+            Schema schema = schemaOf(digest, jar);
             schemas.put(name, before == null ? schema : new Upgrade(saved(name, at), schema).merged());
             jars.put(digest, jar);
             digests = append(digests, digest);
@@ -202,13 +203,25 @@ record Registry(
 
     Promise<Void> push(String name, int kernel, boolean withJars) {
         Registration at = registration(name);
-        List<byte[]> sent = Stream.of(at.current(), at.staged())
-                .filter(version -> withJars && version > 0)
-                .distinct()
-                .map(version -> Objects.requireNonNull(jars.get(at.digest(version))))
-                .toList();
+        String current = at.digest(at.current());
         Optional<String> staged = at.staged() == 0 ? Optional.empty() : Optional.of(at.digest(at.staged()));
-        return hosts.at(kernel).install(name, at.digest(at.current()), staged, at.reach(), sent, doubtful(name, at));
+        Host host = hosts.at(kernel);
+        if (!withJars) {
+            return host.install(name, current, staged, at.reach(), List.of(), doubtful(name, at));
+        }
+        // Two jars may not fit in one message. No kernel has switched while one is staged, so that one can come second.
+        Promise<Void> first =
+                host.install(name, current, Optional.empty(), at.reach(), jar(current), doubtful(name, at));
+        if (staged.isEmpty()) {
+            return first;
+        }
+        List<Promise<Void>> both =
+                List.of(first, host.install(name, current, staged, at.reach(), jar(staged.get()), doubtful(name, at)));
+        return waits.after(both, null).allKept(both);
+    }
+
+    private List<byte[]> jar(String digest) {
+        return List.of(Objects.requireNonNull(jars.get(digest)));
     }
 
     /** See {@link Installation}. */
@@ -234,17 +247,25 @@ record Registry(
     /** All that the program's versions could have saved. */
     private Schema saved(String name, Registration at) {
         Schema saved = Objects.requireNonNull(schemas.get(name));
-        if (saved.isExact()) {
+        if (saved.hasHistory()) {
             return saved;
         }
-        String newest = at.digests().getLast();
+        Schema newest = stored(at.digests().getLast());
+        Schema first = at.digests().size() == 1 ? newest : stored(at.digest(1));
+        return (saved.isExact() ? saved : saved.madeExact(newest)).withHistory(first, newest);
+    }
+
+    private Schema stored(String digest) {
         try {
-            return saved.madeExact(Schema.of(cache.get(newest, () -> Objects.requireNonNull(jars.get(newest)))
-                    .durableTypes()));
+            return schemaOf(digest, Objects.requireNonNull(jars.get(digest)));
         } catch (ProgramRefused _) {
-            // This release refuses what the first one ran, and an upgrade is the way out.
-            return saved;
+            // This release refuses what an earlier one ran, and an upgrade is the way out.
+            return new Schema(new TreeMap<>(), true, true);
         }
+    }
+
+    private Schema schemaOf(String digest, byte[] jar) {
+        return Schema.of(jar, cache.get(digest, () -> jar).durableTypes());
     }
 
     private Promise<ProgramInfo> info(String name) {

@@ -18,7 +18,7 @@ public final class Declarations {
     /** Reads the jar again, so it is for a refusal only. */
     public Declarations(byte[] jar, Collection<ObjectType> types) {
         places = new SourceLines(new Jar(jar).programClasses());
-        schema = Schema.of(types);
+        schema = Schema.of(jar, types);
         types.forEach(this::addClass);
     }
 

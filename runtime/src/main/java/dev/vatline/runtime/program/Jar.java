@@ -29,7 +29,7 @@ import java.util.zip.ZipInputStream;
  * resources. Its other classes are never loaded.
  */
 public final class Jar {
-    /** Two versions must fit in one message. */
+    /** It must fit in one message, also on a node with a small heap. */
     public static final int MAX_BYTES = 7 << 20;
 
     private static final int MAX_UNPACKED_BYTES = 32 << 20;

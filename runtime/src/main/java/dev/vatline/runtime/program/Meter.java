@@ -37,6 +37,9 @@ public final class Meter {
 
     private static final int SMALL_CALL_BYTES = 4096;
 
+    /** How many times a turn's time it may have used while it is reading a large saved value. */
+    private static final int READING_TIMES = 3;
+
     private static final int SHALLOW_STEPS = 128;
     /** The JVM cuts a stack trace off at this many. */
     private static final int RECORDED_FRAMES = 1024;
@@ -84,6 +87,7 @@ public final class Meter {
     private int depth;
     private final Headroom.Probes probes = new Headroom.Probes();
     private volatile boolean isLoading;
+    private volatile boolean isReading;
     private volatile long excusedNanos;
 
     private boolean isHurried;
@@ -159,6 +163,24 @@ public final class Meter {
         }
     }
 
+    /** Reads a large saved value. Meanwhile only the heap limits its memory, and afterwards it is not charged. */
+    <T extends @Nullable Object> T excuseReading(Supplier<T> read) {
+        if (isReading) {
+            return read.get();
+        }
+        throwIfAborted();
+        long usedBytes = allocatedBytes();
+        long startNanos = THREADS.getCurrentThreadCpuTime() - excusedNanos;
+        isReading = true;
+        try {
+            return read.get();
+        } finally {
+            allocatedBeforeBytes = THREADS.getCurrentThreadAllocatedBytes() - usedBytes;
+            excusedNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+            isReading = false;
+        }
+    }
+
     boolean isLoading() {
         return isLoading;
     }
@@ -181,13 +203,14 @@ public final class Meter {
             return null;
         }
         String reason = null;
+        boolean reads = isReading;
         long bytes = threadAllocatedBytes - allocatedBeforeBytes;
-        if (bytes > MAX_ALLOCATED_BYTES && !budget.isTrusted()) {
+        if (bytes > MAX_ALLOCATED_BYTES && !budget.isTrusted() && !reads) {
             reason = TOO_MUCH_MEMORY;
         } else if (bytes > 2 * MAX_ALLOCATED_BYTES && HeapGuard.looksFull(0)) {
             // It is inside one call, or it would have looked at the heap itself by now.
             reason = FULL_HEAP;
-        } else if (usedNanos - excusedNanos > budget.time().toNanos()) {
+        } else if (usedNanos - excusedNanos > budget.time().toNanos() * (reads ? READING_TIMES : 1)) {
             reason = "it ran for more than " + budget.time().toMillis()
                     + (budget.isTrusted() ? " ms" : " ms of processor time");
         }
@@ -382,7 +405,7 @@ public final class Meter {
 
     private void checkBytes(double more) {
         double bytes = allocatedBytes() + more;
-        if (!budget.isTrusted()) {
+        if (!budget.isTrusted() && !isReading) {
             checkTotal(bytes);
         } else if (bytes > MAX_ALLOCATED_BYTES && isInTurn()) {
             if (HeapGuard.isFull(more)) {

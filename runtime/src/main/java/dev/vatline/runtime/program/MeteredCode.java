@@ -2,6 +2,8 @@ package dev.vatline.runtime.program;
 
 import dev.vatline.runtime.vat.Code;
 import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Classes that {@link Metering} has rewritten, whose turns run on a budget. */
 public abstract class MeteredCode implements Code {
@@ -19,6 +21,11 @@ public abstract class MeteredCode implements Code {
     @Override
     public void startBudget() {
         Meter.current().start(budget);
+    }
+
+    @Override
+    public <T extends @Nullable Object> T readSaved(Supplier<T> read) {
+        return Meter.current().excuseReading(read);
     }
 
     @Override

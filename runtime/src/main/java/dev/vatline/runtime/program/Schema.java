@@ -3,11 +3,13 @@ package dev.vatline.runtime.program;
 import dev.vatline.runtime.vat.ObjectType;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Everything that a program can leave in saved state and in messages: its classes, their fields, tables, methods and
@@ -16,8 +18,9 @@ import java.util.TreeSet;
  * @param parts by paths such as {@code Ledger.holds[].cents}, which are made of saved names. What is in
  *     a later form than the first is under the form's number, as in {@code Ledger#2.amount}.
  * @param isExact false if the first release wrote it, which left out some nested parts
+ * @param hasHistory false if one of the first two releases wrote it, which noted neither keys' code nor which parts came late
  */
-public record Schema(NavigableMap<String, Part> parts, boolean isExact) {
+public record Schema(NavigableMap<String, Part> parts, boolean isExact, boolean hasHistory) {
     /** What a part is to its parent. */
     public enum Role {
         CLASS,
@@ -34,6 +37,8 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact) {
         TABLE,
         /** A table's key, or a component of it. */
         KEY,
+        /** The constructor or the conversion that makes a key. Its type is a fingerprint. */
+        KEY_CODE,
         /** An enum's constant, or a sealed interface's record. */
         CASE,
         /** What a collection, a promise or a table holds. */
@@ -47,7 +52,15 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact) {
         /** What was saved without it could not be given a value for it. */
         NEEDS_VALUE,
         /** It is in an earlier form, which this version reads and never writes. */
-        MIGRATED
+        MIGRATED,
+        /** Some version had its parent without it, so what has not been saved since lacks it. */
+        LATE,
+        /** A field with an initializer. */
+        INITIALIZED,
+        /** A field that is null in an object that was saved without it. */
+        STARTS_NULL,
+        /** A field that an object's migration takes over. */
+        TAKEN
     }
 
     /**
@@ -61,6 +74,10 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact) {
             return marks.contains(mark) || (mark == Mark.REMOVED && role == Role.FORMER_FIELD);
         }
 
+        boolean canBeLate() {
+            return role == Role.FIELD || role == Role.COMPONENT;
+        }
+
         Part marked(Mark mark) {
             Set<Mark> more = EnumSet.of(mark);
             more.addAll(marks);
@@ -68,17 +85,31 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact) {
         }
     }
 
-    public static Schema of(Collection<ObjectType> types) {
-        SchemaBuilder builder = new SchemaBuilder();
+    /** Of a jar and its durable classes. */
+    public static Schema of(byte[] jar, Collection<ObjectType> types) {
+        SchemaBuilder builder = new SchemaBuilder(new CodeReach(new Jar(jar).programClasses()));
         types.forEach(builder::addClass);
-        return new Schema(builder.parts(), true);
+        return new Schema(builder.parts(), true, true);
     }
 
     /** This, with the parts of its newest version as they are described now. */
     public Schema madeExact(Schema newest) {
         NavigableMap<String, Part> all = new TreeMap<>(parts);
         all.putAll(newest.parts);
-        return new Schema(all, true);
+        return new Schema(all, true, hasHistory);
+    }
+
+    /** This, with what {@link #hasHistory} stands for. Any part that the first version lacks is taken to be late. */
+    public Schema withHistory(Schema first, Schema newest) {
+        NavigableMap<String, Part> all = new TreeMap<>(parts);
+        newest.parts.forEach((path, part) -> {
+            if (!part.is(Mark.MIGRATED)) {
+                all.put(path, part);
+            }
+        });
+        all.replaceAll(
+                (path, part) -> part.canBeLate() && !first.parts.containsKey(path) ? part.marked(Mark.LATE) : part);
+        return new Schema(all, isExact, true);
     }
 
     /** Whether a saved record may have a component that the newest version does not declare. */
@@ -99,6 +130,23 @@ public record Schema(NavigableMap<String, Part> parts, boolean isExact) {
             }
         });
         return names;
+    }
+
+    /** The types of the simple parts of a table's key, in order, or none if it does not know the table. */
+    public List<String> keyTypes(String className, String table) {
+        return keyTypes(tablePath(className, table) + ".key").toList();
+    }
+
+    private Stream<String> keyTypes(String path) {
+        Part part = parts.get(path);
+        if (part == null || !part.type().equals("record")) {
+            return Stream.ofNullable(part).map(Part::type);
+        }
+        // A component's name starts with its position.
+        return Stream.iterate(1, position -> position + 1)
+                .map(position -> parts.subMap(path + "." + position + ":", path + "." + position + ";"))
+                .takeWhile(component -> !component.isEmpty())
+                .flatMap(component -> keyTypes(component.firstKey()));
     }
 
     static String formPath(String path, int form) {

@@ -1,5 +1,6 @@
 package dev.vatline.runtime.program;
 
+import dev.vatline.runtime.bytecode.Initializers;
 import dev.vatline.runtime.program.Schema.Mark;
 import dev.vatline.runtime.program.Schema.Part;
 import dev.vatline.runtime.program.Schema.Role;
@@ -15,6 +16,7 @@ import dev.vatline.values.Scalar;
 import dev.vatline.values.SealedShape;
 import dev.vatline.values.Shape;
 import dev.vatline.values.Shapes;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -26,12 +28,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Lists the parts of a {@link Schema}, by walking the same shapes that values are read with. */
 final class SchemaBuilder {
     private static final int MAX_PARTS = 30_000;
 
+    private final CodeReach code;
     private final NavigableMap<String, Part> parts = new TreeMap<>();
 
     /** The records and sealed interfaces on the way here, and their paths, so that a recursive type ends. */
@@ -41,6 +45,10 @@ final class SchemaBuilder {
 
     /** How many earlier forms enclose the current part. */
     private int migrated;
+
+    SchemaBuilder(CodeReach code) {
+        this.code = code;
+    }
 
     NavigableMap<String, Part> parts() {
         return parts;
@@ -54,13 +62,16 @@ final class SchemaBuilder {
                 Role.CLASS,
                 "",
                 outermost.size() == 1 ? "a class with one remote interface" : "a class with none or several");
+        Set<String> setByOthers = code.setByOthers(type.type());
+        Predicate<Field> needsConstructor = field -> type.needsConstructor(field)
+                || (field.getType() != Optional.class && setByOthers.contains(field.getName()));
         for (int form = 1; form <= type.form(); form++) {
-            addFields(type, form);
+            addFields(type, form, needsConstructor);
         }
         type.tables().forEach((field, table) -> {
             String path = Schema.tablePath(name, field);
             add(path, Role.TABLE, name, "table");
-            needsValue(path, type.needsConstructor(table.field()));
+            mark(path, Mark.NEEDS_VALUE, needsConstructor.test(table.field()));
             addShape(path + ".key", Role.KEY, path, table.keys().shape());
             addShape(path + ".value", Role.CONTENT, path, table.values());
         });
@@ -75,20 +86,26 @@ final class SchemaBuilder {
         }
     }
 
-    private void addFields(ObjectType type, int form) {
+    private void addFields(ObjectType type, int form, Predicate<Field> needsConstructor) {
         String parent = addForm(type.savedName(), form);
         Map<String, Shape> fields = new LinkedHashMap<>();
         type.slots().forEach((field, slot) -> fields.put(field, slot.shape()));
         if (form == type.form()) {
             addAll(parent, Role.FIELD, fields);
-            type.slots()
-                    .forEach((field, slot) ->
-                            needsValue(Schema.fieldPath(parent, field), type.needsConstructor(slot.field())));
         } else {
-            fields.putAll(
-                    componentsOf((RecordShape) type.migrations().get(form - 1).earlier()));
+            Map<String, Shape> taken =
+                    componentsOf((RecordShape) type.migrations().get(form - 1).earlier());
+            fields.putAll(taken);
             inEarlierForm(() -> addAll(parent, Role.FIELD, fields));
+            taken.keySet().forEach(field -> mark(Schema.fieldPath(parent, field), Mark.TAKEN, true));
         }
+        type.slots().forEach((field, slot) -> {
+            String path = Schema.fieldPath(parent, field);
+            boolean isInitialized = Initializers.hasInitializer(slot.field());
+            mark(path, Mark.NEEDS_VALUE, form == type.form() && needsConstructor.test(slot.field()));
+            mark(path, Mark.INITIALIZED, isInitialized);
+            mark(path, Mark.STARTS_NULL, !isInitialized && slot.shape().ofAbsent() == null);
+        });
     }
 
     private void addMethods(Role role, String parent, RemoteType methods) {
@@ -113,20 +130,34 @@ final class SchemaBuilder {
         Shape present = declared instanceof Shape.OptionalOf(Shape content) ? content : declared;
         Shape shape = present instanceof ConvertedShape converted ? converted.saved() : present;
         // A record is described by its first form, which is what an earlier version had in its place.
-        Shape first = role != Role.KEY
-                        && shape instanceof RecordShape record
-                        && !record.migrations().isEmpty()
-                ? record.migrations().getFirst().earlier()
-                : shape;
+        Shape first = role != Role.KEY && shape instanceof RecordShape record ? record.firstForm() : shape;
         Optional<String> sameAs = IntStream.range(0, enclosing.size())
                 .filter(level -> Shapes.repeats(enclosing.get(level), shape, enclosing))
                 .mapToObj(enclosingPaths::get)
                 .findFirst();
         add(path, role, parent, typeOf(first) + (declared instanceof Shape.OptionalOf ? "?" : ""), sameAs);
-        needsValue(path, role == Role.COMPONENT && declared.ofAbsent() == null);
+        mark(path, Mark.NEEDS_VALUE, role == Role.COMPONENT && declared.ofAbsent() == null);
+        if (role == Role.KEY) {
+            addKeyCode(path, present, shape);
+        }
         if (sameAs.isEmpty()) {
             addInside(path, role, shape);
         }
+    }
+
+    /** A key is never migrated, so its rows are found only while the same code makes it. */
+    private void addKeyCode(String path, Shape declared, Shape saved) {
+        List<String> makers = new ArrayList<>();
+        if (declared instanceof ConvertedShape converted) {
+            makers.add(code.fingerprintOfConversion(converted.converter()));
+        }
+        if (saved instanceof RecordShape record) {
+            makers.add(code.fingerprintOfRecord(record.type()));
+            for (int form = 2; form <= record.migrations().size() + 1; form++) {
+                add(Schema.formPath(path, form), Role.KEY, path, "form");
+            }
+        }
+        add(path + "()", Role.KEY_CODE, path, String.join(" ", makers));
     }
 
     private void addInside(String path, Role role, Shape shape) {
@@ -167,7 +198,8 @@ final class SchemaBuilder {
         List<Migrator> migrations = record.migrations();
         for (int form = 1; form <= migrations.size(); form++) {
             String parent = addForm(path, form);
-            Shape earlier = migrations.get(form - 1).earlier();
+            Shape earlier =
+                    form == 1 ? record.firstForm() : migrations.get(form - 1).earlier();
             inEarlierForm(() -> {
                 if (earlier instanceof RecordShape old) {
                     within(old, path, () -> addAll(parent, Role.COMPONENT, componentsOf(old)));
@@ -226,9 +258,9 @@ final class SchemaBuilder {
         };
     }
 
-    private void needsValue(String path, boolean needsOne) {
-        if (needsOne) {
-            parts.computeIfPresent(path, (_, part) -> part.marked(Mark.NEEDS_VALUE));
+    private void mark(String path, Mark mark, boolean isSo) {
+        if (isSo) {
+            parts.computeIfPresent(path, (_, part) -> part.marked(mark));
         }
     }
 

@@ -32,8 +32,7 @@ public record Upgrade(Schema saved, Schema next) {
             List.of("sorted map", "map"));
 
     private static final Map<String, String> BOXES = Map.of("int", "integer", "char", "character");
-    private static final Set<String> PRIMITIVES =
-            Set.of("boolean", "byte", "short", "int", "long", "float", "double", "char");
+    static final Set<String> PRIMITIVES = Set.of("boolean", "byte", "short", "int", "long", "float", "double", "char");
 
     /** Messages come and go, so a method that was removed may later return with other parameters. */
     private static final Set<Role> IN_MESSAGES = Set.of(Role.METHOD, Role.STEP, Role.ARGUMENT);
@@ -43,20 +42,34 @@ public record Upgrade(Schema saved, Schema next) {
     private static final String RENAME = ". To rename it, mark it @SavedAs with its old name";
     private static final String CONVERT = ". To convert it, add a @Migration";
 
+    private static final String KEY_CODE_CHANGED =
+            " is made by a constructor or a conversion that has changed, so its rows"
+                    + " might not be found; if it makes the same keys as before, allow removals";
+
     /** The reasons to refuse it. */
     public List<Problem> problems(boolean allowRemovals) {
         List<Problem> problems = new ArrayList<>();
         saved.parts().forEach((path, before) -> {
             Part after = next.parts().get(path);
-            if (after != null && !canRead(before, after)) {
+            if (before.role() == Role.KEY_CODE) {
+                if (after != null && !after.type().equals(before.type()) && isKept(before.parent()) && !allowRemovals) {
+                    problems.add(new Problem(path, before.parent() + KEY_CODE_CHANGED));
+                }
+            } else if (after != null && !canRead(before, after)) {
                 problems.add(new Problem(path, change(path, before, after)));
-            } else if (after == null && isKept(before.parent())) {
+            } else if (after != null) {
+                add(path, Absences.problem(path, before, after, saved), problems);
+            } else if (isKept(before.parent())) {
                 add(before.parent(), removal(path, before, allowRemovals), problems);
             }
         });
         next.parts().forEach((path, after) -> {
             if (isAdded(path, after)) {
                 add(path, addition(path, after), problems);
+            } else if (after.is(Mark.TAKEN)
+                    && saved.parts().containsKey(after.parent())
+                    && !saved.parts().containsKey(path)) {
+                problems.add(new Problem(path, "a migration takes " + path + ", which no version has saved"));
             }
         });
         return problems;
@@ -76,10 +89,13 @@ public record Upgrade(Schema saved, Schema next) {
         });
         next.parts().forEach((path, after) -> {
             if (!after.is(Mark.MIGRATED)) {
-                parts.put(path, after);
+                Part before = saved.parts().get(path);
+                boolean isLate =
+                        after.canBeLate() && (isAdded(path, after) || (before != null && before.is(Mark.LATE)));
+                parts.put(path, isLate ? after.marked(Mark.LATE) : after);
             }
         });
-        return new Schema(parts, true);
+        return new Schema(parts, true, true);
     }
 
     /** Whether the new version has this part, as the same kind of thing. If not, one problem stands for all inside it. */
@@ -143,7 +159,7 @@ public record Upgrade(Schema saved, Schema next) {
             // An object keeps a removed field, so that is harmless unless something else is meant to take its place.
             case FIELD -> addedState(before).map(other -> replaced(path, other)).orElse(null);
             case COMPONENT -> path + " is removed, and its saved values would be out of reach" + RENAME + CONVERT;
-            case FORMER_FIELD, KEY, CONTENT -> null;
+            case FORMER_FIELD, KEY, KEY_CODE, CONTENT -> null;
         };
         return problem == null || allowRemovals || before.is(Mark.REMOVED)
                 ? null
@@ -183,7 +199,11 @@ public record Upgrade(Schema saved, Schema next) {
     private @Nullable String addition(String path, Part after) {
         String constructed = " is new, and the constructor sets or fills it, which does not run for old objects";
         return switch (after.role()) {
-            case KEY -> path + " is added to a table's key, so its rows could not be found";
+            case KEY ->
+                after.type().equals("form")
+                        ? after.parent()
+                                + " gains a @Migration, which cannot convert a table's keys, so its rows could not be found"
+                        : path + " is added to a table's key, so its rows could not be found";
             case ARGUMENT ->
                 after.type().endsWith("?") ? null : path + " is new, and saved messages lack it: make it Optional";
             case COMPONENT ->

@@ -5,6 +5,8 @@ import dev.vatline.values.ValueException;
 import dev.vatline.values.Values;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The classes that a turn runs: one version of a deployed program, or the node's class path. */
 public interface Code {
@@ -25,6 +27,14 @@ public interface Code {
 
     /** Starts a new budget. Loading an object has one, and its method another, so a large object can still run. */
     default void startBudget() {}
+
+    /**
+     * Reads a large value that was saved. That can take more time and make far more garbage than writing it did, so it has
+     * a wider budget of its own.
+     */
+    default <T extends @Nullable Object> T readSaved(Supplier<T> read) {
+        return read.get();
+    }
 
     /** Throws if the turn has used more than it may, even if the program caught that error. */
     default void checkBudget() {}

@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Currency;
 import java.util.List;
 import java.util.Set;
@@ -80,7 +81,17 @@ public final class KeyCodec {
 
     /** Reads the key whose {@link #START} is at {@code offset}. */
     Object read(byte[] bytes, int offset, Scope scope) {
-        return read(shape, ByteBuffer.wrap(bytes).position(offset + 1), scope);
+        Object key = read(shape, ByteBuffer.wrap(bytes).position(offset + 1), scope);
+        if (shape instanceof RecordShape || shape instanceof ConvertedShape) {
+            // A later version's constructor or conversion could give a key under which the row is not.
+            Encoder again = new Encoder();
+            write(key, again, scope, new ArrayList<>());
+            if (!Arrays.equals(again.buffer(), 0, again.size(), bytes, offset, bytes.length)) {
+                throw new ValueException(
+                        ValueException.Kind.WOULD_LOSE_DATA, shape.describe() + " would change the saved key");
+            }
+        }
+        return key;
     }
 
     private static void check(Shape shape, int nesting) {
@@ -209,7 +220,8 @@ public final class KeyCodec {
         return out;
     }
 
-    private static byte[] unescape(ByteBuffer in) {
+    /** Reads a string or an array of bytes. */
+    public static byte[] unescape(ByteBuffer in) {
         Encoder bytes = new Encoder();
         for (byte next = in.get(); next != 0 || in.get() != END; next = in.get()) {
             bytes.tag(next);

@@ -23,12 +23,17 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A table during one turn: its saved rows, under the changes that the turn has made. */
 public final class RowTable<K, V> implements Table<K, V> {
     static final int MAX_PAGE_ROWS = 10_000;
+
+    /** An item takes at least a byte, and reading a date makes about a hundred times its size in garbage. */
+    private static final int HANDED_OUT_BYTES = 128 << 10;
 
     private static final int USUAL_KEY_BYTES = 24;
     private static final byte[] LOWEST = {KeyCodec.START};
@@ -43,16 +48,23 @@ public final class RowTable<K, V> implements Table<K, V> {
     /** A new object's table learns which field it is on first use. */
     private ObjectType.@Nullable TableSlot slot;
 
+    /** Whether {@code table()} made it in this turn. If not, it stands for what the object has saved. */
+    private final boolean isNew;
+
     /** By whole key. Empty is a removal. */
     private NavigableMap<byte[], Optional<Value>> changes = NO_CHANGES;
 
     /** The rows that were read as records with unknown components, by whole key. */
     private @Nullable Map<byte[], Object> partlyKnown;
 
+    /** The removed rows whose unknown components live on elsewhere, by whole key. */
+    private @Nullable Set<byte[]> handedOut;
+
     RowTable(TurnScope scope, Durable<?> owner, ObjectType.@Nullable TableSlot slot) {
         this.scope = scope;
         this.owner = owner;
         this.slot = slot;
+        this.isNew = slot == null;
     }
 
     /** The key under which the kernel has a row. */
@@ -147,8 +159,62 @@ public final class RowTable<K, V> implements Table<K, V> {
         return new Page<>(rows, rest, row != null);
     }
 
+    /** At least one if there is any, and beyond that only as many as are light to read and to send. */
+    List<V> firstValues(Cursor range, int limit) {
+        byte[] name = slot().name().getBytes(StandardCharsets.UTF_8);
+        Scan scan = new Scan(
+                scope.isSaved(owner) ? scope.delivery() : null,
+                changes,
+                join(name, range.from()),
+                join(name, range.to()),
+                false);
+        List<V> values = new ArrayList<>();
+        long bytes = 0;
+        for (Delivery.SavedRow row; values.size() < limit && (row = scan.next(limit - values.size())) != null; ) {
+            bytes += row.sizeBytes();
+            if (bytes > HANDED_OUT_BYTES && !values.isEmpty()) {
+                break;
+            }
+            values.add(value(row.key(), row.value()));
+        }
+        return values;
+    }
+
+    void removeHandedOut(K key) {
+        remove(key);
+        handedOut = handedOut == null ? new TreeSet<>(Arrays::compareUnsigned) : handedOut;
+        handedOut.add(whole(key));
+    }
+
+    /** Rows are saved under their field's name, so giving a field another table would last only for this turn. */
+    @SuppressWarnings("ReferenceEquality")
+    static void requireOwn(Durable<?> object, ObjectType.TableSlot slot, TurnScope scope) {
+        Object held = ObjectType.get(slot.field(), object);
+        RowTable<?, ?> table = held instanceof RowTable<?, ?> ours ? ours : null;
+        boolean isForeign = held != null && (table == null || table.owner != object || table.slot() != slot);
+        if (isForeign || ((table == null || table.isNew) && scope.isSaved(object) && hasSavedRows(slot, scope))) {
+            throw assigned(slot);
+        }
+    }
+
+    private static boolean hasSavedRows(ObjectType.TableSlot slot, TurnScope scope) {
+        byte[] name = slot.name().getBytes(StandardCharsets.UTF_8);
+        return !scope.delivery()
+                .rows(join(name, LOWEST), join(name, PAST_HIGHEST), 1, false)
+                .isEmpty();
+    }
+
+    private static ValueException assigned(ObjectType.TableSlot slot) {
+        return ValueException.unsupported("the field " + slot.field().getName()
+                + " was given another table, which cannot be saved: remove, move or copy the rows instead");
+    }
+
     /** Adds this turn's changes to its acts. */
+    @SuppressWarnings("ReferenceEquality")
     void save() {
+        if (ObjectType.get(slot().field(), owner) != this) {
+            throw assigned(slot());
+        }
         long object = scope.live(owner).name();
         changes.forEach((key, row) -> scope.add(
                 new Act.Put(object, key, row.orElse(null)),
@@ -163,7 +229,9 @@ public final class RowTable<K, V> implements Table<K, V> {
     void scanOverwritten(Losses losses) {
         if (slot().hasRecords() && scope.isSaved(owner)) {
             for (byte[] whole : changes.keySet()) {
-                Value old = scope.delivery().row(whole);
+                Value old = handedOut != null && handedOut.contains(whole)
+                        ? null
+                        : scope.delivery().row(whole);
                 if (old != null) {
                     UnknownScan.of(old, slot().values(), losses.overwrittenIn("a row of table " + slot().name()));
                 }
@@ -223,7 +291,8 @@ public final class RowTable<K, V> implements Table<K, V> {
     private V value(byte[] whole, Value row) {
         Object value;
         try {
-            value = Objects.requireNonNull(Values.decode(row, slot().values(), scope, scope.kept()));
+            value = Objects.requireNonNull(
+                    scope.decoding(row, () -> Values.decode(row, slot().values(), scope, scope.kept())));
         } catch (ValueException error) {
             throw unreadable(error);
         }

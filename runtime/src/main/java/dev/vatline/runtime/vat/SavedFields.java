@@ -12,7 +12,9 @@ import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ final class SavedFields {
         Object[] taken = earlier == null
                 ? NOTHING
                 : earlier.components().stream().map(Shape::ofAbsent).toArray();
+        Set<String> takenNames = earlier == null ? Set.of() : new HashSet<>();
         ObjectType.Slot[] slots = object.type().slotsInOrder();
         boolean[] isPresent = new boolean[slots.length];
         int present = 0;
@@ -43,6 +46,7 @@ final class SavedFields {
             try {
                 if (earlier != null && earlier.record().names().contains(name)) {
                     take(in, earlier, earlier.record().names().indexOf(name), taken);
+                    takenNames.add(name);
                 } else if (slot == null) {
                     object.keep(in.unknown(name));
                 } else {
@@ -59,6 +63,7 @@ final class SavedFields {
             initialize(object, isPresent, migration != null);
         }
         if (migration != null && earlier != null) {
+            requireTaken(earlier, takenNames, object.type());
             migration.run(object.instance(), earlier.record().make(taken));
         }
     }
@@ -92,6 +97,18 @@ final class SavedFields {
         UnknownComponents outer = in.onUnknown(UnknownComponents.REFUSE);
         taken[index] = in.value(earlier.components().get(index));
         in.onUnknown(outer);
+    }
+
+    /** The field's initializer is gone with the field, so nobody knows what an object that never had it should get. */
+    private static void requireTaken(RecordShape earlier, Set<String> taken, ObjectType type) {
+        for (int i = 0; i < earlier.components().size(); i++) {
+            String name = earlier.record().names().get(i);
+            if (!taken.contains(name) && !(earlier.components().get(i) instanceof Shape.OptionalOf)) {
+                throw ValueException.wrongType("the object was saved without it: make it Optional in "
+                                + earlier.describe() + ", which the migration takes")
+                        .in(SavedState.place(type, name));
+            }
+        }
     }
 
     /** Runs the initializers of the fields that were not saved, in Java's order: an ancestor's first. */

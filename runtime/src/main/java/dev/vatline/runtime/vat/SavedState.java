@@ -44,6 +44,9 @@ public final class SavedState {
     }
 
     static Value write(LiveObject object, Code code, TurnScope scope) {
+        for (ObjectType.TableSlot table : object.type().tablesInOrder()) {
+            RowTable.requireOwn(object.instance(), table, scope);
+        }
         Value state = ValueWriter.write(scope, out -> {
             writeHeader(object.type().label(code.savedName(object.type())), object.chosenInterface(), out);
             out.restore(scope.kept());

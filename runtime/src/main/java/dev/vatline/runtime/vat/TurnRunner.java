@@ -14,20 +14,13 @@ import dev.vatline.runtime.logging.TurnLog;
 import dev.vatline.values.NameHandle;
 import dev.vatline.values.Outcomes;
 import dev.vatline.values.References;
-import dev.vatline.values.RemoteMethod;
 import dev.vatline.values.RemoteType;
 import dev.vatline.values.ValueException;
 import dev.vatline.values.ValueReader;
 import dev.vatline.values.directory.Order;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Value;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Modifier;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,18 +44,6 @@ public final class TurnRunner {
         STARTED
     }
 
-    private static final ClassValue<List<RemoteMethod>> CONSTRUCTORS = new ClassValue<>() {
-        @Override
-        protected List<RemoteMethod> computeValue(Class<?> type) {
-            Constructor<?>[] all = type.getDeclaredConstructors();
-            return Arrays.stream(all)
-                    .filter(constructor -> all.length == 1 || !Modifier.isPrivate(constructor.getModifiers()))
-                    .sorted(Comparator.comparing(Constructor::toString))
-                    .map(RemoteMethod::of)
-                    .toList();
-        }
-    };
-
     private final TurnScope scope;
     private final Delivery delivery;
     private final Code code;
@@ -73,6 +54,7 @@ public final class TurnRunner {
         this.scope = scope;
         this.delivery = scope.delivery();
         this.code = code;
+        scope.runOn(code);
         this.resolver = Step.resolverOf(delivery);
     }
 
@@ -80,7 +62,7 @@ public final class TurnRunner {
     public Turn run(Function<TurnScope, Directory> directories) {
         return guarded(directories, () -> {
             Value state = Objects.requireNonNull(delivery.state());
-            LiveObject object = SavedState.read(state, delivery.object(), code, scope);
+            LiveObject object = readSaved(state, () -> SavedState.read(state, delivery.object(), code, scope));
             return deliver(object, state);
         });
     }
@@ -123,7 +105,8 @@ public final class TurnRunner {
 
     private Turn deliver(LiveObject object, Value state) {
         scope.begin(object);
-        RemoteType.Call call = read(object);
+        RemoteType.Call call =
+                delivery.isContinuation() ? readSaved(delivery.message(), () -> read(object)) : read(object);
         code.checkBudget();
         code.startBudget();
         progress = Progress.STARTED;
@@ -139,6 +122,10 @@ public final class TurnRunner {
         }
         code.checkBudget();
         return new Turn(scope.finish(), outcome);
+    }
+
+    private <T> T readSaved(Value saved, Supplier<T> read) {
+        return saved.sizeBytes() < TurnScope.LARGE_VALUE_BYTES ? read.get() : code.readSaved(read);
     }
 
     private void finishStep(@Nullable Object result, Value state) {
@@ -168,7 +155,9 @@ public final class TurnRunner {
 
     private RemoteType.Call read(LiveObject object) {
         if (!object.isBorn()) {
-            return readConstruction(object);
+            object.exportAtBirth();
+            progress = Progress.CALL_UNREADABLE;
+            return Construction.read(object.type().type(), delivery.message(), scope);
         }
         if (delivery.isContinuation()) {
             if (RemoteType.implementedBy(object.type().type()).size() == 1 || object.chosenInterface() != null) {
@@ -187,27 +176,6 @@ public final class TurnRunner {
         RemoteType exported = object.exported();
         progress = Progress.CALL_UNREADABLE;
         return exported.read(delivery.message(), scope);
-    }
-
-    /** Finds the first constructor that can read the arguments. */
-    private RemoteType.Call readConstruction(LiveObject object) {
-        object.exportAtBirth();
-        progress = Progress.CALL_UNREADABLE;
-        StringJoiner problems = new StringJoiner("; ");
-        for (RemoteMethod constructor : CONSTRUCTORS.get(object.type().type())) {
-            try {
-                return ValueReader.read(delivery.message(), scope, in -> {
-                    in.startList();
-                    if (!in.nextName().equals(Order.CONSTRUCTOR)) {
-                        throw ValueException.wrongType("the vat has not been constructed");
-                    }
-                    return new RemoteType.Call(constructor, constructor.readArguments(in));
-                });
-            } catch (ValueException error) {
-                problems.add(error.getMessage());
-            }
-        }
-        throw ValueException.wrongType(problems.toString());
     }
 
     /** Ends a turn that threw. An exception's own methods are the program's code, and can fail in their turn. */

@@ -10,6 +10,7 @@ import dev.vatline.values.NameHandle;
 import dev.vatline.values.Scope;
 import dev.vatline.values.Unknown;
 import dev.vatline.values.ValueException;
+import dev.vatline.values.ValueWriter;
 import dev.vatline.values.Values;
 import dev.vatline.wire.Act;
 import dev.vatline.wire.NameIndex;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,15 @@ public final class TurnScope implements Scope {
     /** An object under an interface that has only some of its methods. Whoever got its name could call them all. */
     private record Narrowed(long name, TurnScope scope, Class<?> asked, Class<?> whole) implements NameHandle {}
 
+    /** A smaller value is read well within any budget. */
+    static final int LARGE_VALUE_BYTES = 64 << 10;
+
+    /** A feed's read meets two: the entry that it acknowledges, and the next. More could fill the heap. */
+    private static final int UNCHARGED_VALUES = 2;
+
     private final Delivery delivery;
+    private @Nullable Code code;
+    private int unchargedValues;
     private final List<Act> acts = new ArrayList<>(4);
     private long actBytes;
     private @Nullable LiveObject own;
@@ -159,6 +169,20 @@ public final class TurnScope implements Scope {
     }
 
     @Override
+    public void prepareResult(ValueWriter out) {
+        if (kept.isHandingOut()) {
+            out.restore(kept);
+        }
+    }
+
+    @Override
+    public <T extends @Nullable Object> T decoding(Value saved, Supplier<T> read) {
+        return code != null && saved.sizeBytes() >= LARGE_VALUE_BYTES && unchargedValues++ < UNCHARGED_VALUES
+                ? code.readSaved(read)
+                : read.get();
+    }
+
+    @Override
     public String origin() {
         if (Names.isHost(delivery.object())) {
             return "the directory, on kernel " + Names.maker(delivery.object());
@@ -184,6 +208,10 @@ public final class TurnScope implements Scope {
         var act = new Act.MakePromise(delivery.fresh(Names.Kind.PROMISE), delivery.fresh(Names.Kind.RESOLVER));
         add(act, 0);
         return act;
+    }
+
+    void runOn(Code classes) {
+        code = classes;
     }
 
     void begin(LiveObject object) {
@@ -274,6 +302,14 @@ public final class TurnScope implements Scope {
     List<Act> finish() {
         if (unfit != null) {
             throw unfit;
+        }
+        Optional<Unknown> withheld = kept.withheld();
+        if (withheld.isPresent()) {
+            throw unfit(new ValueException(
+                    ValueException.Kind.WOULD_LOSE_DATA,
+                    "the turn would hand out a feed's entry without "
+                            + Values.quote(withheld.get().name())
+                            + ". Another version saved it, and this one does not know it"));
         }
         if (copies != null) {
             copies.requireSaved(() -> objects().flatMap(LiveObject::fields));

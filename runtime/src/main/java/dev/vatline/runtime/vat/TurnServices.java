@@ -1,5 +1,6 @@
 package dev.vatline.runtime.vat;
 
+import dev.vatline.api.Cursor;
 import dev.vatline.api.Deferred;
 import dev.vatline.api.Directory;
 import dev.vatline.api.Durable;
@@ -74,6 +75,16 @@ final class TurnServices extends CurrentTurn {
     @Override
     public <K, V> Table<K, V> table(Durable<?> owner) {
         return new RowTable<>(scope, owner, null);
+    }
+
+    @Override
+    public <K, V> List<V> handOut(Table<K, V> table, Cursor range, int limit) {
+        return scope.kept().owing(() -> ((RowTable<K, V>) table).firstValues(range, limit));
+    }
+
+    @Override
+    public <K> void removeHandedOut(Table<K, ?> table, K key) {
+        ((RowTable<K, ?>) table).removeHandedOut(key);
     }
 
     @Override

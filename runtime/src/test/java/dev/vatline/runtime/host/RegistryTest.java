@@ -38,6 +38,16 @@ class RegistryTest {
     }
 
     @Test
+    void eachJarOfAChangeTravelsInAMessageOfItsOwn() {
+        release("class App extends Durable<Void> {}", FrontDesk.Intent.DEPLOY);
+        release("class App extends Durable<Void> { int added; }", FrontDesk.Intent.UPGRADE);
+
+        assertThat(Bench.acts(bench.call(HOST, "push", "app", 1, true), Act.Send.class))
+                .map(install -> ((List<?>) ((List<?>) PlainValues.of(install.message())).get(5)).size())
+                .containsExactly(1, 1);
+    }
+
+    @Test
     void aKernelNeverSwitchesToAJarThatItLacks() {
         assertThatThrownBy(() -> bench.ask(HOST, "install", "app", "digest", null, List.of(), List.of()))
                 .hasMessageContaining("NoSuchProgram");

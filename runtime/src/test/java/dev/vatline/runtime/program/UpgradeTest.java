@@ -157,7 +157,7 @@ class UpgradeTest {
     private static List<String> refusal(String next) {
         byte[] jar = Jars.compile(next);
         Collection<ObjectType> types = LoadedProgram.load(jar).durableTypes();
-        return new Upgrade(SAVED, Schema.of(types))
+        return new Upgrade(SAVED, Schema.of(jar, types))
                 .problems(false).stream()
                         .map(new Declarations(jar, types)::show)
                         .toList();
@@ -169,6 +169,7 @@ class UpgradeTest {
     }
 
     private static Schema schema(String source) {
-        return Schema.of(LoadedProgram.load(Jars.compile(source)).durableTypes());
+        byte[] jar = Jars.compile(source);
+        return Schema.of(jar, LoadedProgram.load(jar).durableTypes());
     }
 }

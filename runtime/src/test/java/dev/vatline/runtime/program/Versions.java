@@ -25,9 +25,13 @@ final class Versions {
     private LoadedProgram current;
 
     Versions(String source) {
-        current = load(source);
+        this(Jars.compile(source));
+    }
+
+    Versions(byte[] jar) {
+        current = LoadedProgram.load(jar);
         programs.add(current);
-        saved = Schema.of(current.durableTypes());
+        saved = Schema.of(jar, current.durableTypes());
         object = bench.create("app.A");
     }
 
@@ -42,16 +46,45 @@ final class Versions {
 
     /** The reasons why the version is refused. If there are none, it runs from now on. */
     List<String> upgrade(String source) {
-        LoadedProgram next = load(source);
-        Upgrade upgrade = new Upgrade(saved, Schema.of(next.durableTypes()));
-        List<String> problems =
-                upgrade.problems(false).stream().map(Upgrade.Problem::text).toList();
+        return upgrade(Jars.compile(source), false);
+    }
+
+    List<String> upgrade(byte[] jar, boolean allowRemovals) {
+        LoadedProgram next = LoadedProgram.load(jar);
+        Upgrade upgrade = new Upgrade(saved, Schema.of(jar, next.durableTypes()));
+        List<String> problems = upgrade.problems(allowRemovals).stream()
+                .map(Upgrade.Problem::text)
+                .toList();
         if (problems.isEmpty()) {
             saved = upgrade.merged();
             programs.add(next);
             current = next;
         }
         return problems;
+    }
+
+    /** Runs a version from now on, as an earlier release did that accepted it. */
+    void force(String source) {
+        current = LoadedProgram.load(Jars.compile(source));
+        programs.add(current);
+    }
+
+    /** Another object of the class, made by the present version. */
+    long create(Object... arguments) {
+        return bench.create("app.A", arguments);
+    }
+
+    String run(long other, String what) {
+        return shown(bench.call(other, "run", what));
+    }
+
+    /** The result of any method, as plain data. */
+    String call(String method, Object... arguments) {
+        return shown(bench.call(object, method, arguments));
+    }
+
+    Object ask(String method, Object... arguments) {
+        return bench.ask(object, method, arguments);
     }
 
     void switchTo(int version) {
@@ -87,9 +120,5 @@ final class Versions {
     private Turn runTurn(Delivery delivery) {
         return new TurnRunner(new TurnScope(delivery).doubting(Optional.of(saved.componentNames())), current)
                 .run(_ -> null);
-    }
-
-    private static LoadedProgram load(String source) {
-        return LoadedProgram.load(Jars.compile(source));
     }
 }

@@ -1,0 +1,55 @@
+package dev.vatline.runtime.program;
+
+import dev.vatline.runtime.program.Schema.Mark;
+import dev.vatline.runtime.program.Schema.Part;
+import dev.vatline.runtime.program.Schema.Role;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges an upgrade for what was saved without a part. An object or a row can sleep through the version that added one, and
+ * must then get the value that it would have got in that version.
+ */
+final class Absences {
+    private static final Set<String> EMPTY_IF_ABSENT = Set.of("list", "set", "sorted set", "map", "sorted map");
+    private static final String LATE = " was added by an upgrade, and ";
+
+    private Absences() {}
+
+    /** Why the new version could not be trusted with a part that both have, or null. */
+    static @Nullable String problem(String path, Part before, Part after, Schema saved) {
+        boolean isLate = before.is(Mark.LATE) || before.is(Mark.REMOVED);
+        if (after.is(Mark.TAKEN)) {
+            return isLate && !after.type().endsWith("?")
+                    ? path + LATE + "old objects may lack it: make it Optional in the migration's parameter"
+                    : null;
+        } else if (!isLate && !isNewInItsForm(path, before, saved)) {
+            return null;
+        } else if (before.role() == Role.COMPONENT) {
+            return hasDefault(before) && after.is(Mark.NEEDS_VALUE) && !before.is(Mark.NEEDS_VALUE)
+                    ? path + LATE + "would be null in old records: give the record that has it a @Migration"
+                    : null;
+        } else if (before.is(Mark.INITIALIZED) && !after.is(Mark.INITIALIZED)) {
+            return path + LATE
+                    + "old objects may still need its initializer: keep that, or add a @Migration that takes it";
+        }
+        return hasDefault(before) && after.is(Mark.STARTS_NULL) && !before.is(Mark.STARTS_NULL)
+                ? path + LATE + "would be null in old objects: give it an initializer"
+                : null;
+    }
+
+    /** Whether it is a field that came with a migration, and that objects in the first form therefore lack. */
+    private static boolean isNewInItsForm(String path, Part part, Schema saved) {
+        Part form = saved.parts().get(part.parent());
+        return part.role() == Role.FIELD
+                && form != null
+                && form.role() == Role.FORM
+                && !saved.parts()
+                        .containsKey(
+                                form.parent() + path.substring(part.parent().length()));
+    }
+
+    private static boolean hasDefault(Part part) {
+        return Upgrade.PRIMITIVES.contains(part.type()) || EMPTY_IF_ABSENT.contains(part.type());
+    }
+}

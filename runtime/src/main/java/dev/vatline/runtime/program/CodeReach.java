@@ -1,0 +1,225 @@
+package dev.vatline.runtime.program;
+
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+
+import dev.vatline.runtime.bytecode.Initializers;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.reflect.RecordComponent;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What a program's methods do, together with all of its own code that they call. Libraries are not followed. */
+final class CodeReach {
+    /** The fingerprint of a constructor that stores what it is given. */
+    private static final String PLAIN = "plain";
+
+    private record Method(String owner, String name, String descriptor) {}
+
+    private final Map<String, ClassModel> classes;
+
+    CodeReach(Map<String, ClassModel> classes) {
+        this.classes = classes;
+    }
+
+    /** Differs between versions if a record's constructor may make something else of the same components. */
+    String fingerprintOfRecord(Class<?> type) {
+        String descriptor = Arrays.stream(type.getRecordComponents())
+                .map(RecordComponent::getType)
+                .map(Class::descriptorString)
+                .collect(Collectors.joining("", "(", ")V"));
+        Method constructor = new Method(SourceLines.nameOf(type), INIT_NAME, descriptor);
+        return isPlain(instructions(constructor)) ? PLAIN : fingerprint(List.of(constructor));
+    }
+
+    /** Differs between versions if a conversion's code does. */
+    String fingerprintOfConversion(Class<?> type) {
+        return fingerprint(methodsOf(SourceLines.nameOf(type), Set.of("save", "restore")::contains));
+    }
+
+    /**
+     * The fields that a durable class's constructors set or fill by way of another class: an ancestor's constructor calls
+     * an override, or a constructor hands the object to someone. {@link Initializers} sees one class at a time.
+     */
+    Set<String> setByOthers(Class<?> type) {
+        List<String> lineage = lineage(SourceLines.nameOf(type));
+        Set<Method> crossed = new LinkedHashSet<>();
+        for (String level : lineage) {
+            for (Method own : reach(methodsOf(level, INIT_NAME::equals), lineage, next -> next.owner.equals(level))) {
+                callees(own, lineage).filter(next -> !next.owner.equals(level)).forEach(crossed::add);
+            }
+        }
+        Predicate<Method> isNoDurableConstructor =
+                next -> !(next.name.equals(INIT_NAME) && lineage.contains(next.owner));
+        Set<String> fields = new HashSet<>();
+        for (Method method :
+                reach(crossed.stream().filter(isNoDurableConstructor).toList(), lineage, isNoDurableConstructor)) {
+            for (Instruction instruction : instructions(method)) {
+                if (instruction instanceof FieldInstruction access
+                        && lineage.contains(access.owner().asInternalName())
+                        && Initializers.mayChange(access)) {
+                    fields.add(access.name().stringValue());
+                }
+            }
+        }
+        return fields;
+    }
+
+    /** It may check its parameters, but each goes into its field unchanged. */
+    private static boolean isPlain(List<Instruction> code) {
+        Set<Integer> stored = new HashSet<>();
+        for (int i = 0; i < code.size(); i++) {
+            switch (code.get(i)) {
+                case StoreInstruction store -> stored.add(store.slot());
+                case IncrementInstruction increment -> stored.add(increment.slot());
+                case FieldInstruction access
+                when access.opcode() == Opcode.PUTFIELD -> {
+                    if (i < 2
+                            || !(code.get(i - 2) instanceof LoadInstruction)
+                            || !(code.get(i - 1) instanceof LoadInstruction load)
+                            || stored.contains(load.slot())) {
+                        return false;
+                    }
+                }
+                default -> {}
+            }
+        }
+        return true;
+    }
+
+    /** It leaves out lines and the program's own names, so moving or renaming code does not change it. */
+    private String fingerprint(List<Method> roots) {
+        String code = reach(roots, List.of(), _ -> true).stream()
+                .flatMap(method -> instructions(method).stream())
+                .map(this::describe)
+                .collect(Collectors.joining(" "));
+        return Jar.digest(code.getBytes(StandardCharsets.UTF_8)).substring(0, 16);
+    }
+
+    private String describe(Instruction instruction) {
+        return switch (instruction) {
+            case ConstantInstruction constant -> "=" + constant.constantValue();
+            case InvokeInstruction call -> outside(call.owner(), call.name().stringValue());
+            case FieldInstruction access ->
+                outside(access.owner(), access.name().stringValue());
+            case InvokeDynamicInstruction dynamic ->
+                dynamic.bootstrapArgs().stream()
+                        .filter(String.class::isInstance)
+                        .map(ConstantDesc::toString)
+                        .collect(Collectors.joining());
+            case LoadInstruction load -> "load" + load.slot();
+            default -> instruction.opcode().name();
+        };
+    }
+
+    private String outside(ClassEntry owner, String member) {
+        return classes.containsKey(owner.asInternalName()) ? "own" : owner.asInternalName() + "." + member;
+    }
+
+    private List<Method> reach(List<Method> roots, List<String> lineage, Predicate<Method> follows) {
+        List<Method> reached = new ArrayList<>(roots);
+        Set<Method> seen = new HashSet<>(roots);
+        for (int i = 0; i < reached.size(); i++) {
+            callees(reached.get(i), lineage).filter(follows).filter(seen::add).forEach(reached::add);
+        }
+        return reached;
+    }
+
+    /** @param lineage a virtual call to one of these classes goes to the first that has the method */
+    private Stream<Method> callees(Method caller, List<String> lineage) {
+        List<Method> called = new ArrayList<>();
+        for (Instruction instruction : instructions(caller)) {
+            if (instruction instanceof InvokeInstruction call) {
+                String owner = call.owner().asInternalName();
+                boolean isOverridable = call.opcode() == Opcode.INVOKEVIRTUAL && lineage.contains(owner);
+                resolve(
+                                isOverridable ? lineage : lineage(owner),
+                                call.name().stringValue(),
+                                call.type().stringValue())
+                        .ifPresent(called::add);
+            } else if (instruction instanceof InvokeDynamicInstruction lambda) {
+                for (ConstantDesc argument : lambda.bootstrapArgs()) {
+                    if (argument instanceof DirectMethodHandleDesc body) {
+                        String owner = body.owner().descriptorString();
+                        resolve(
+                                        lineage(owner.substring(1, owner.length() - 1)),
+                                        body.methodName(),
+                                        body.lookupDescriptor())
+                                .ifPresent(called::add);
+                    }
+                }
+            }
+        }
+        return called.stream();
+    }
+
+    private Optional<Method> resolve(List<String> owners, String name, String descriptor) {
+        return owners.stream()
+                .map(owner -> new Method(owner, name, descriptor))
+                .filter(method -> modelOf(method).isPresent())
+                .findFirst();
+    }
+
+    /** The class and its ancestors, as far as they are the program's. */
+    private List<String> lineage(String name) {
+        List<String> lineage = new ArrayList<>();
+        for (ClassModel level = classes.get(name);
+                level != null;
+                level = classes.get(
+                        level.superclass().map(ClassEntry::asInternalName).orElse(""))) {
+            lineage.add(level.thisClass().asInternalName());
+        }
+        return lineage;
+    }
+
+    private List<Method> methodsOf(String owner, Predicate<String> name) {
+        return modelsOf(owner)
+                .map(method -> new Method(
+                        owner,
+                        method.methodName().stringValue(),
+                        method.methodType().stringValue()))
+                .filter(method -> name.test(method.name))
+                .toList();
+    }
+
+    private Stream<MethodModel> modelsOf(String owner) {
+        return Stream.ofNullable(classes.get(owner)).flatMap(model -> model.methods().stream());
+    }
+
+    private Optional<MethodModel> modelOf(Method method) {
+        return modelsOf(method.owner)
+                .filter(model -> model.methodName().equalsString(method.name)
+                        && model.methodType().equalsString(method.descriptor))
+                .findFirst();
+    }
+
+    private List<Instruction> instructions(Method method) {
+        return modelOf(method).flatMap(MethodModel::code).stream()
+                .flatMap(code -> code.elementStream())
+                .filter(Instruction.class::isInstance)
+                .map(Instruction.class::cast)
+                .toList();
+    }
+}

@@ -1,0 +1,38 @@
+package dev.vatline.runtime.program;
+
+import static dev.vatline.runtime.program.Versions.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** Reading a date makes several times the garbage that writing it does. What one turn has saved, the next must still read. */
+@Isolated("a large value is read only while half of the heap is free")
+class LargeStateTest {
+    private static final String DAYS = "Collections.nCopies(80_000, LocalDate.EPOCH)";
+
+    @Test
+    void aFieldCanBeReadAndMigrated() {
+        Versions app = new Versions(
+                source("List<LocalDate> days = List.of();", "case 'fill' -> days = " + DAYS + ";", "days.size()"));
+        assertThat(List.of(app.run("fill"), app.run(""))).containsOnly("80000");
+        assertThat(app.upgrade(source(
+                        "long count; record Before(List<LocalDate> days) {} @Migration(from = 1) void f(Before old) { count = old.days().size(); }",
+                        "",
+                        "count")))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("80000");
+    }
+
+    @Test
+    void aRowCanBeReadButNotWithoutEnd() {
+        Versions app =
+                new Versions(source("Table<Long, List<LocalDate>> t = table(); long n;", """
+                case 'fill' -> t.put(1L, %s);
+                case 'get' -> n = t.get(1L).size();
+                case 'hoard' -> { List<Object> all = new ArrayList<>(); while (n > 0) all.add(t.get(1L)); }""".formatted(DAYS), "n"));
+        assertThat(List.of(app.run("fill"), app.run("get"))).containsExactly("0", "80000");
+        assertThat(app.run("hoard")).startsWith("failed: TurnAborted");
+    }
+}

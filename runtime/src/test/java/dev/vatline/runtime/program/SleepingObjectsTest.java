@@ -1,0 +1,179 @@
+package dev.vatline.runtime.program;
+
+import static dev.vatline.runtime.program.Versions.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.vatline.runtime.Jars;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Objects and rows that have had no turn through some versions. {@code -Dseeds=N} runs more random chains. */
+class SleepingObjectsTest {
+    private static final String TAKING =
+            "BigDecimal ceiling; record Before(%s limit) {} @Migration(from = 1) void convert(Before old) { ceiling = BigDecimal.valueOf(old.limit()%s, 2); }";
+
+    /** Each row has the members that the second version adds, and what the third makes of them. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            long n = 5; | long m; record B(long n) {} @Migration(from = 1) void f(B b) { m = b.n(); } | make it Optional
+            long n;     | BigDecimal n;                                                              | would be null in old objects
+            long n = 5; | long n;                                                                    | still need its initializer
+            long n;     | record N(long a) { @Migration(from = 1) static N of(long a) { return new N(a); } } N n; | would be null in old objects
+            """)
+    void anUpgradeIsRefusedIfASleeperWouldGetAnotherValue(String second, String third, String problem) {
+        Versions app = new Versions(source("", "", "0"));
+        assertThat(app.upgrade(source(second, "", "0"))).isEmpty();
+        assertThat(app.upgrade(source(second + " int unrelated;", "", "0"))).isEmpty();
+        assertThat(app.upgrade(source(third + " int unrelated;", "", "0")))
+                .singleElement()
+                .asString()
+                .contains(problem);
+        assertThat(new Versions(source(second, "", "0")).upgrade(source(third, "", "0")))
+                .isEmpty();
+    }
+
+    @Test
+    void aLateComponentCannotBecomeOneThatWouldBeNull() {
+        String rows = "record Row(%s) {} Table<Long, Row> t = table();";
+        Versions app = new Versions(source(rows.formatted("long cents"), "", "0"));
+        assertThat(app.upgrade(source(rows.formatted("long cents, int fee"), "", "0")))
+                .isEmpty();
+        assertThat(app.upgrade(source(rows.formatted("BigDecimal cents, long fee"), "", "0")))
+                .isEmpty();
+        assertThat(app.upgrade(source(rows.formatted("BigDecimal cents, BigDecimal fee"), "", "0")))
+                .singleElement()
+                .asString()
+                .contains("fee was added by an upgrade, and would be null in old records");
+    }
+
+    @Test
+    void aMigrationThatWasAcceptedEarlierParksASleeperUntilItCanTell() {
+        Versions app = new Versions(source("", "", "0"));
+        assertThat(app.upgrade(source("long limit = 100_000;", "", "limit"))).isEmpty();
+        app.force(source(TAKING.formatted("long", ""), "", "ceiling"));
+        assertThat(app.run("")).startsWith("parked: WrongType: field A.limit: the object was saved without it");
+        assertThat(app.upgrade(source(TAKING.formatted("Optional<Long>", ".orElse(100_000L)"), "", "ceiling")))
+                .isEmpty();
+        assertThat(app.run("")).isEqualTo("1000.00");
+    }
+
+    @Test
+    void aMigrationCannotTakeAFieldThatNoVersionSaved() {
+        Versions app = new Versions(source("long balance = 12_345;", "", "balance"));
+        String misnamed = source(
+                "long balance; record Before(long cents) {} @Migration(from = 1) void f(Before old) { balance = old.cents() * 10; }",
+                "",
+                "balance");
+        assertThat(app.upgrade(misnamed)).containsExactly("a migration takes app.A.cents, which no version has saved");
+        app.force(misnamed);
+        assertThat(app.run("")).startsWith("parked: ");
+        app.switchTo(1);
+        assertThat(app.run("")).isEqualTo("12345");
+    }
+
+    @Test
+    void aSchemaThatAReleaseSavedLearnsWhichPartsCameLate() {
+        Schema first = schema("long early;");
+        Schema newest = schema("long early; long late;");
+        Schema saved = new Schema(newest.parts(), true, false).withHistory(first, newest);
+        assertThat(new Upgrade(saved, schema("BigDecimal early; BigDecimal late;")).problems(false))
+                .map(Upgrade.Problem::near)
+                .containsExactly("app.A.late");
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("seeds", 8));
+    }
+
+    /** Whatever the check accepts, a twin that had a turn under every version must agree with one that slept. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSleeperEndsAsItsBusyTwinDoes(long seed) {
+        Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+        Design design = new Design(null, null, null, null);
+        Versions app = new Versions(design.source());
+        List<Long> sleepers = new ArrayList<>(List.of(app.create(), app.create(), app.create()));
+        int versions = 1;
+        for (int change = 0; change < 7; change++) {
+            Design next = design.changed(random);
+            if (app.upgrade(next.source()).isEmpty()) {
+                design = next;
+                versions++;
+                app.run("");
+                if (random.nextInt(3) == 0) {
+                    app.run(sleepers.get(random.nextInt(2)), "");
+                }
+                if (random.nextInt(3) == 0) {
+                    app.switchTo(1 + random.nextInt(versions));
+                    app.run(sleepers.get(random.nextInt(2)), "");
+                    app.switchTo(versions);
+                }
+            }
+        }
+        String busy = app.run("");
+        assertThat(busy).startsWith("[");
+        for (long sleeper : sleepers) {
+            assertThat(app.run(sleeper, "")).as(design.source()).isEqualTo(busy);
+        }
+    }
+
+    /**
+     * A version with at most one field {@code n} and one component {@code fee}, each null until it has been added.
+     *
+     * @param taken the type as which a migration has taken the field over
+     */
+    private record Design(String field, String initializer, String taken, String component) {
+        Design changed(Random random) {
+            if (random.nextInt(3) == 0) {
+                return new Design(field, initializer, taken, wider(component, random));
+            } else if (field == null) {
+                return new Design("int", random.nextBoolean() ? "7" : "", null, component);
+            } else if (taken != null || random.nextInt(3) == 0) {
+                return new Design(
+                        field, initializer, random.nextBoolean() ? "BigDecimal" : "Optional<BigDecimal>", component);
+            }
+            // An initializer may be dropped or spelt out, and never gives another value.
+            String first = initializer.isEmpty() ? "0" : initializer;
+            return new Design(wider(field, random), random.nextBoolean() ? first : "", null, component);
+        }
+
+        private static String wider(String type, Random random) {
+            return type == null ? "int" : type.equals("int") && random.nextBoolean() ? "long" : "BigDecimal";
+        }
+
+        String source() {
+            String first = field == null || initializer.isEmpty() ? "0" : initializer;
+            String members = "record Row(long cents%s) {} Table<Long, Row> t = table();"
+                            .formatted(component == null ? "" : ", " + component + " fee")
+                    + " A() { t.put(1L, new Row(5%s)); }"
+                            .formatted(component == null ? "" : ", " + number(component, "0"));
+            if (taken != null) {
+                members +=
+                        " String text; record Before(%s n) {} @Migration(from = 1) void f(Before old) { text = \"\" + old.n()%s; }"
+                                .formatted(
+                                        taken,
+                                        taken.startsWith("Optional") ? ".orElse(new BigDecimal(" + first + "))" : "");
+            } else if (field != null) {
+                members += " %s n%s;".formatted(field, initializer.isEmpty() ? "" : " = " + number(field, initializer));
+            }
+            String shown = taken != null ? "text" : field != null ? "n" : "0";
+            return Versions.source(
+                    members, "case '' -> t.put(1L, t.get(1L));", "Arrays.asList(" + shown + ", t.get(1L))");
+        }
+
+        private static String number(String type, String digits) {
+            return type.equals("BigDecimal") ? "new BigDecimal(" + digits + ")" : digits;
+        }
+    }
+
+    private static Schema schema(String members) {
+        byte[] jar = Jars.compile(source(members, "", "0"));
+        return Schema.of(jar, LoadedProgram.load(jar).durableTypes());
+    }
+}
