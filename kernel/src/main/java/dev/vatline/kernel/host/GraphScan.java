@@ -116,7 +116,8 @@ public final class GraphScan {
                     SUCCESSORS,
                     MERGE,
                     AWAITED_KERNELS,
-                    EARLY_ALARMS -> List.of();
+                    EARLY_ALARMS,
+                    TIED_ALARMS -> List.of();
         };
     }
 

@@ -104,10 +104,15 @@ public final class Scheduler {
                 } else if (Names.kind(alarm.id()) == Names.Kind.OBJECT) {
                     vats.notice(alarm.vat(), alarm.id());
                 } else if (vats.isOpen(alarm.vat())) {
+                    continuations.ring(alarm);
+                }
+            }
+            case TIED -> {
+                if (vats.isOpen(alarm.vat())) {
                     vats.post(alarm.vat(), new Mail.Due(alarm.id()));
                 }
             }
-            case SESSION -> sessions.expire(alarm.vat());
+            case SESSION -> sessions.expire(alarm.vat(), alarm.detail());
             case PARTING -> sessions.partings.forget(alarm.detail());
             case PLACE -> protocol.forwarding.drain(alarm.id(), slice);
             case VAT -> {

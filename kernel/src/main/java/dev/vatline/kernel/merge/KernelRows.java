@@ -7,6 +7,7 @@ import dev.vatline.kernel.order.Homes;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.store.Alarms;
 import dev.vatline.kernel.store.Key;
+import dev.vatline.kernel.store.Leaps;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.kernel.store.Store;
 import dev.vatline.kernel.vat.Heap;
@@ -49,6 +50,7 @@ public final class KernelRows {
             Space.LAST_BREAK,
             Space.SUCCESSORS,
             Space.MERGE,
+            Space.TIED_ALARMS,
             Space.AWAITED_KERNELS);
 
     /** These go last: the heir needs a vat's row before its alarms, and this kernel needs the whereabouts to choose what it sends. */
@@ -119,11 +121,17 @@ public final class KernelRows {
         return rows;
     }
 
+    /** The heir needs this before any alarm. */
+    CopiedRow time() {
+        return new CopiedRow(Leaps.key(), alarms.leaps.bequeath());
+    }
+
     /** At the heir. */
     void put(int source, CopiedRow row) {
         byte[] key = row.key();
         byte[] value = Objects.requireNonNull(row.value());
         switch (Space.of(key)) {
+            case HEADER -> alarms.leaps.inherit(value);
             case OBJECT_ROWS -> heap.putCopy(ownerOf(key), key, value);
             case SESSION_NAMES -> {
                 if (store.rows().get(key) == null) {

@@ -198,6 +198,7 @@ public final class Retiring {
                 .fill(new Frame.Splice(Names.host(out.heir), out.ticket, Frame.Splice.UNTIL_CLOSED));
         protocol.successors.startPassingOn(out.heir, opening);
         send(out, rows.takeSeams());
+        send(out, List.of(rows.time()));
     }
 
     private void ship(MergeOut out) {

@@ -93,7 +93,8 @@ public final class Arriving {
     void cut(MoveFrame.Cut cut) {
         MoveIn move = write(cut.vat(), cut.rows());
         move.phase = Phase.SETTLING;
-        protocol.homes.arrive(move.vat, move.objects, cut.timeMillis());
+        // Ids from two kernels have no order, so the times of its timers and failures must tell which came first.
+        protocol.homes.arrive(move.vat, move.objects, cut.timeMillis() + 1);
         Vat vat = vats.edit(move.vat);
         vat.isScheduled = false;
         vats.wake(vat);

@@ -163,13 +163,23 @@ public final class Sessions {
         vats.wake(vats.edit(session.id));
     }
 
-    /** A session ends a lifetime after its last connection. One to an earlier leader lasted until this one began. */
-    public void expire(long id) {
+    /**
+     * A session ends a lifetime after its last connection. One to an earlier leader lasted until this one began.
+     *
+     * @param detail of the alarm: when that lifetime began, or zero if it has not been prolonged
+     */
+    public void expire(long id, long detail) {
         Session session = edit(id);
+        long lifetimeMillis = session.lifetimeMillis(settings);
+        long sinceMillis = detail == 0 ? session.alarmMillis - lifetimeMillis : detail;
+        long remainingMillis = alarms.leaps.remainingMillis(sinceMillis, lifetimeMillis);
         if (attachments.containsKey(id)) {
             watch(session, true);
         } else if (session.wasConnected) {
             watch(session, false, store.openedMillis());
+        } else if (remainingMillis > 0) {
+            session.alarmMillis = store.timeMillis() + remainingMillis;
+            alarms.set(session.alarmMillis, new Alarms.Alarm(Alarms.Kind.SESSION, id, id, sinceMillis));
         } else {
             end(session);
         }

@@ -21,7 +21,9 @@ public final class Alarms {
         /** The vat has waited for a link or the disk, and joins the agenda again. */
         VAT,
         /** The detail is a client's cut that need no longer be remembered. */
-        PARTING
+        PARTING,
+        /** The id is a continuation that is due, and has been put in order with the others of its deadline. */
+        TIED
     }
 
     /** One alarm. No two alarms have the same id and deadline. */
@@ -38,8 +40,11 @@ public final class Alarms {
     private static final int NEAR_ALARMS = 256;
     private static final Key END = new Key(Long.MAX_VALUE, 0);
 
+    public final Leaps leaps;
+
     private final Store store;
     private final Table<Alarm> alarms;
+    private final TiedAlarms tied;
 
     /** Every alarm before {@link #horizon}. */
     private final NavigableSet<Key> near = new TreeSet<>();
@@ -48,7 +53,8 @@ public final class Alarms {
 
     public Alarms(Store store) {
         this.store = store;
-
+        leaps = new Leaps(store);
+        tied = new TiedAlarms(store);
         alarms = store.table(Space.ALARMS, Alarm::write, Alarm::read);
     }
 
@@ -83,8 +89,24 @@ public final class Alarms {
         }
     }
 
+    /**
+     * Keeps an alarm that has just been taken, if there are others with its deadline, and returns whether it did. They come
+     * again as {@link Kind#TIED}, by {@code setMillis}.
+     */
+    public boolean keepIfTied(long deadlineMillis, long setMillis, Alarm alarm) {
+        boolean isTied = deadlineMillis == (tied.isEmpty() ? firstMillis() : tied.dueMillis());
+        if (isTied) {
+            tied.add(deadlineMillis, setMillis, alarm);
+        }
+        return isTied;
+    }
+
     /** When the next alarm is due, since the epoch, or Long.MAX_VALUE. */
     public long dueMillis() {
+        return Math.min(firstMillis(), tied.dueMillis());
+    }
+
+    private long firstMillis() {
         if (near.isEmpty() && alarms.size() > 0) {
             near.addAll(alarms.keys(horizon, END, NEAR_ALARMS + 1));
             horizon = near.size() > NEAR_ALARMS ? near.removeLast() : END;
@@ -94,6 +116,9 @@ public final class Alarms {
 
     /** Removes the alarm that {@link #dueMillis} has just spoken of. */
     public Alarm takeFirst() {
+        if (tied.dueMillis() < firstMillis()) {
+            return tied.takeFirst();
+        }
         Key key = near.removeFirst();
         return Objects.requireNonNull(alarms.remove(key.major(), key.minor()));
     }

@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
  * it says otherwise here.
  */
 public enum Space {
-    /** No more key. The format's version, the next serial number, the time, the last blob's number, and each table's size. See also {@link Restored} and {@link SavedSizes}. */
+    /** No more key. The format's version, the next serial number, the time, the last blob's number, and each table's size. See also {@link Restored}, {@link SavedSizes} and {@link Leaps}. */
     HEADER(0),
     /** (flow, 0): where the flow's tasks start and end. */
     AGENDA_SPAN(1),
@@ -142,7 +142,9 @@ public enum Space {
     /** (kernel, 0): a kernel that the merge waits for. */
     AWAITED_KERNELS(64),
     /** (deadline, id): a merging kernel's alarm that came due before its last rows had arrived. */
-    EARLY_ALARMS(65);
+    EARLY_ALARMS(65),
+    /** (when it was set, id): a moved vat's timer that is due at the same instant as others. */
+    TIED_ALARMS(66);
 
     private static final List<Space> BY_CODE = List.of(values());
 

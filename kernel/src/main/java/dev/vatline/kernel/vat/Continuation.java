@@ -25,7 +25,7 @@ public final class Continuation {
     /** Without repeats. */
     public final long[] promises;
 
-    public final long deadlineMillis;
+    public long deadlineMillis;
     final @Nullable Trace trace;
 
     /** Whether it is really a call, kept because it failed and may be retried. */

@@ -7,6 +7,8 @@ import dev.vatline.kernel.order.CLists;
 import dev.vatline.kernel.order.Connections;
 import dev.vatline.kernel.order.Entry;
 import dev.vatline.kernel.order.Exports;
+import dev.vatline.kernel.order.Homes;
+import dev.vatline.kernel.order.Mail;
 import dev.vatline.kernel.order.Protocol;
 import dev.vatline.kernel.order.Sending;
 import dev.vatline.kernel.order.Transit;
@@ -32,6 +34,7 @@ public final class Continuations {
     private final Alarms alarms;
     private final CLists clists;
     private final Exports exports;
+    private final Homes homes;
     private final Sending sending;
     private final Transit transit;
     private final UnseenResults unseen;
@@ -46,6 +49,7 @@ public final class Continuations {
         this.alarms = alarms;
         this.clists = protocol.clists;
         this.exports = protocol.exports;
+        this.homes = protocol.homes;
         this.sending = protocol.sending;
         this.transit = protocol.transit;
         this.unseen = protocol.unseen;
@@ -95,7 +99,7 @@ public final class Continuations {
 
     /** Saves a message. Unless it has a deadline or waits for promises, only a notice will make it run. */
     public void keep(long vat, long id, Continuation continuation) {
-        continuation.sinceMillis = store.timeMillis();
+        continuation.sinceMillis = homes.timeOf(vat, store.timeMillis());
         continuations.add(vat, id, continuation);
         exports.hold(continuation.object, 1);
         clists.mention(vat, continuation.message.references());
@@ -132,6 +136,34 @@ public final class Continuations {
         Objects.requireNonNull(continuations.edit(vat, id)).chain = chain;
     }
 
+    /** Acts on the alarm of a continuation whose vat runs here. */
+    public void ring(Alarms.Alarm alarm) {
+        long vat = alarm.vat();
+        boolean isLifetime = Names.isSystemVat(vat) || vats.edit(vat).isSession;
+        Continuation timer = isLifetime || homes.hasMoved(vat) ? continuations.peek(vat, alarm.id()) : null;
+        boolean isPutOff = timer != null
+                && timer.deadlineMillis != Act.Await.NEVER
+                && (isLifetime
+                        ? prolong(vat, alarm.id(), timer)
+                        : alarms.keepIfTied(timer.deadlineMillis, timer.sinceMillis, alarm));
+        if (!isPutOff) {
+            vats.post(vat, new Mail.Due(alarm.id()));
+        }
+    }
+
+    /** Hosts and sessions time how long things last, such as keys. Returns whether leaps have cut this one short. */
+    private boolean prolong(long vat, long id, Continuation timer) {
+        long remainingMillis =
+                alarms.leaps.remainingMillis(timer.sinceMillis, timer.deadlineMillis - timer.sinceMillis);
+        if (remainingMillis > 0) {
+            Continuation prolonged = Objects.requireNonNull(continuations.edit(vat, id));
+            prolonged.sinceMillis = store.timeMillis();
+            prolonged.deadlineMillis = store.timeMillis() + remainingMillis;
+            setAlarm(vat, id, prolonged);
+        }
+        return remainingMillis > 0;
+    }
+
     /** Keeps the notice of a vat that has yet to arrive. Its source's clock may be behind this one. */
     public void noticeOnArrival(long vat, long id) {
         if (continuations.peek(vat, id) != null) {
@@ -139,10 +171,11 @@ public final class Continuations {
         }
     }
 
+    /** Sets the alarms again that rang too soon, so that they ring by their times, and behind those that rang at the source. */
     public void arrive(long vat) {
         for (long id : dueOnArrival.minors(vat, 0, Integer.MAX_VALUE)) {
             dueOnArrival.remove(vat, id);
-            vats.notice(vat, id);
+            setAlarm(vat, id, Objects.requireNonNull(continuations.peek(vat, id)));
         }
     }
 

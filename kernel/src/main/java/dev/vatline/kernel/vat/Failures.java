@@ -15,6 +15,7 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.turn.Unobserved;
 import dev.vatline.wire.Outcome;
 import dev.vatline.wire.Trace;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +84,7 @@ public final class Failures {
                 .map(key -> Objects.requireNonNull(rows.peek(0, key.minor())))
                 .filter(this::isListed)
                 .map(Row::failure)
+                .sorted(Comparator.comparingLong(Unobserved::timeMillis))
                 .toList();
     }
 
@@ -116,9 +118,9 @@ public final class Failures {
         return rows.peek(0, id) != null;
     }
 
-    /** A retry needs the kept message, which is deleted when its vat ends. */
+    /** A retry needs the kept message, which is deleted when its vat ends. Formats 1 and 2 kept those of hosts too. */
     public boolean canRetry(Row row) {
-        return row.failure.object() != Names.NONE && vats.isOpen(row.vat);
+        return row.failure.object() != Names.NONE && !Names.isHost(row.failure.object()) && vats.isOpen(row.vat);
     }
 
     /** Records a failure that cannot be retried. */
@@ -140,18 +142,21 @@ public final class Failures {
 
     /** Records a failed step, and keeps its message. */
     public void record(long vat, Continuation message, Outcome.Failure failure) {
-        add(keep(vat, message, failure));
+        add(Names.isHost(message.object) ? describe(Names.NONE, Names.NONE, failure) : keep(vat, message, failure));
     }
 
     /**
      * Fails a call whose first turn was undone, and keeps the whole call for a retry. It is listed now if nobody holds its
      * result, and otherwise if the holder lets go without a look. Returns false, having done nothing, if it cannot be kept.
-     * A client's grant cannot, since its token may be revoked before the retry.
+     * A call to a host cannot: by the time of a retry, its token may be revoked, and its name may be another vat's.
      */
     public boolean failAndKeep(Vat vat, Call call, Outcome.Failure failure, @Nullable Trace trace) {
         Reply reply = replies.stillWanted(call.reply());
         boolean isWanted = !reply.equals(Reply.NONE);
-        if (vat.isEnding || call.context().grant() != null || (isWanted && !canWaitForHolder(call, reply))) {
+        if (vat.isEnding
+                || Names.isHost(call.target())
+                || call.context().grant() != null
+                || (isWanted && !canWaitForHolder(call, reply))) {
             return false;
         }
         boolean isChain = call.steps().rest() != null;
@@ -223,7 +228,8 @@ public final class Failures {
 
     private Row describe(long vat, long object, Outcome.Failure failure) {
         long id = store.fresh(Names.Kind.RECORD);
-        return new Row(vat, new Unobserved(id, store.timeMillis(), vats.nameOf(vat), object, brief(failure), 1));
+        long timeMillis = protocol.homes.timeOf(vat, store.timeMillis());
+        return new Row(vat, new Unobserved(id, timeMillis, vats.nameOf(vat), object, brief(failure), 1));
     }
 
     private long add(Row row) {

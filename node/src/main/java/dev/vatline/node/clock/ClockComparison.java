@@ -32,14 +32,22 @@ public final class ClockComparison {
     private static final long ROUND_MILLIS = 3_000;
     private static final long PERIOD_MILLIS = 10_000;
 
+    /** How often a question is repeated while a kernel waits for the answer. */
+    private static final long URGENT_MILLIS = 200;
+
     /** With this many, one wrong clock is outvoted. */
     private static final int LEAST_CLOCKS = 3;
 
-    /** The only node of a cluster has nobody to ask, and believes a jump that has lasted this long. */
+    /** The only node of a cluster has nobody to ask, and believes a jump that has lasted this long, or as long as it is. */
     private static final long LONE_JUMP_MILLIS = 30_000;
 
     /** @param askedMillis in elapsed time, as are all moments here */
-    private record Round(long askedMillis, long ownMillis, Set<Integer> peers, Map<Integer, ClockReading> answers) {
+    private record Round(
+            long askedMillis,
+            long ownMillis,
+            Set<Integer> peers,
+            Map<Integer, ClockReading> answers,
+            Map<Integer, ClockReading> agreedTimes) {
         List<ClockReading> readings() {
             List<ClockReading> readings = new ArrayList<>(answers.values());
             readings.add(new ClockReading(ownMillis, ownMillis));
@@ -56,6 +64,7 @@ public final class ClockComparison {
     private long nextRoundMillis = Long.MIN_VALUE;
     private long ownMillis;
     private long jumpedMillis;
+    private long askedMillis;
     private boolean isOwnWrong;
     private boolean isStopped;
 
@@ -68,6 +77,7 @@ public final class ClockComparison {
         this.whenKnown = whenKnown;
         ownMillis = time.offsetMillis();
         jumpedMillis = loop.elapsedMillis();
+        time.setChecker(sinceMillis -> loop.execute(() -> check(sinceMillis)));
     }
 
     public void start() {
@@ -97,6 +107,31 @@ public final class ClockComparison {
             return;
         }
         loop.schedule(TICK_NANOS, this::tick);
+        advance();
+        askAll();
+        logOwnClock();
+    }
+
+    /** A kernel waits for a round that begins no earlier than this, and after any jump of this machine's clock. */
+    private void check(long sinceMillis) {
+        if (isStopped) {
+            return;
+        }
+        Round before = round;
+        if (before == null
+                || before.askedMillis < sinceMillis
+                || ClusterTime.wallOffsetMillis(loop) - before.ownMillis > ClusterTime.TOLERANCE_MILLIS) {
+            nextRoundMillis = Long.MIN_VALUE;
+        }
+        boolean hasBegun = advance();
+        if (hasBegun || loop.elapsedMillis() - askedMillis >= URGENT_MILLIS) {
+            askAll();
+        }
+    }
+
+    /** Ends and begins rounds as they fall due, and returns whether it began one. */
+    private boolean advance() {
+        time.setReplicas(self.charter().layout().replicas());
         long nowMillis = loop.elapsedMillis();
         long lastOwnMillis = ownMillis;
         ownMillis = ClusterTime.wallOffsetMillis(loop);
@@ -109,21 +144,29 @@ public final class ClockComparison {
             round = null;
             conclude(ending);
         }
-        if (self.id() != ClusterMap.NOBODY && (nowMillis >= nextRoundMillis || (round == null && !time.isAgreed()))) {
+        boolean begins =
+                self.id() != ClusterMap.NOBODY && (nowMillis >= nextRoundMillis || (round == null && !time.isAgreed()));
+        if (begins) {
             begin(nowMillis);
         }
+        return begins;
+    }
+
+    private void askAll() {
+        askedMillis = loop.elapsedMillis();
         if (round != null) {
             round.peers.forEach(this::askAgain);
         }
-        logOwnClock();
     }
 
     private void begin(long nowMillis) {
         nextRoundMillis = nowMillis + PERIOD_MILLIS;
         Set<Integer> peers = peers();
-        round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, peers, new TreeMap<>());
-        if (peers.isEmpty() && (!isOwnClockOff() || nowMillis - jumpedMillis >= LONE_JUMP_MILLIS)) {
+        round = peers.isEmpty() ? null : new Round(nowMillis, ownMillis, peers, new TreeMap<>(), new TreeMap<>());
+        long doubtMillis = Math.min(LONE_JUMP_MILLIS, Math.abs(ownMillis - time.offsetMillis()));
+        if (peers.isEmpty() && (!isOwnClockOff() || nowMillis - jumpedMillis >= doubtMillis)) {
             set(ownMillis, Basis.AGREED);
+            time.checked(nowMillis, ownMillis);
         }
     }
 
@@ -162,11 +205,37 @@ public final class ClockComparison {
             return;
         }
         open.answers.put(peer, ClockReading.of(answer.wallMillis(), answer.askedMillis(), nowMillis));
-        ClockMajority.among(open.readings(), majorityOf(open.peers.size() + 1)).ifPresent(this::follow);
-        if (!time.isAgreed() && answer.agreedMillis() != PeerMessage.TellTime.NOT_AGREED) {
+        Optional<ClockMajority> majority = ClockMajority.among(open.readings(), majorityOf(open.peers.size() + 1));
+        majority.ifPresent(this::follow);
+        if (answer.agreedMillis() != PeerMessage.TellTime.NOT_AGREED) {
             // A majority has stood behind the peer's time, and some of its clocks may be down now.
             ClockReading agreed = ClockReading.of(answer.agreedMillis(), answer.askedMillis(), nowMillis);
-            set(agreed.choose(ownMillis), Basis.AGREED);
+            open.agreedTimes.put(peer, agreed);
+            if (!time.isAgreed()) {
+                set(agreed.choose(ownMillis), Basis.AGREED);
+            }
+        }
+        if (majority.isPresent() || open.answers.size() == open.peers.size() || bearsOut(open, peer)) {
+            catchUpIf(majority.isEmpty(), open);
+            time.checked(open.askedMillis, open.ownMillis);
+        }
+    }
+
+    /** Whether a peer's answer shows that this node has not slept. One on the same machine may have slept with it. */
+    private boolean bearsOut(Round open, int peer) {
+        return isNotAhead(open.agreedTimes.get(peer)) && (isNotAhead(open.answers.get(peer)) || !isOwnClockOff());
+    }
+
+    private boolean isNotAhead(@Nullable ClockReading reading) {
+        return reading != null && reading.leastMillis() - time.offsetMillis() <= ClusterTime.TOLERANCE_MILLIS;
+    }
+
+    /** Elapsed time can stand still, but not run fast. So of two times that majorities have stood behind, the later is right. */
+    private void catchUpIf(boolean isUndecided, Round ended) {
+        for (ClockReading agreed : ended.agreedTimes.values()) {
+            if (isUndecided && !isNotAhead(agreed)) {
+                set(agreed.choose(ownMillis), Basis.AGREED);
+            }
         }
     }
 
@@ -187,6 +256,8 @@ public final class ClockComparison {
             LOG.warn("No other clock agrees with this machine's: {}", String.join(", ", others));
             set(time.offsetMillis(), ended.answers.isEmpty() ? Basis.ALONE : Basis.DISPUTED);
         }
+        catchUpIf(majority.isEmpty(), ended);
+        time.checked(ended.askedMillis, ended.ownMillis);
     }
 
     private void follow(ClockMajority majority) {

@@ -3,6 +3,7 @@ package dev.vatline.node.clock;
 import dev.vatline.platform.Loop;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.function.LongConsumer;
 
 /** What time it is, as far as this node knows. {@link ClockComparison} sets it, and any loop may read it. */
 public final class ClusterTime {
@@ -23,8 +24,36 @@ public final class ClusterTime {
     private volatile long offsetMillis;
     private volatile Basis basis = Basis.UNCHECKED;
 
+    /** The last comparison of clocks that has ended. */
+    private volatile Check check;
+
+    private volatile LongConsumer checker = _ -> {};
+    private volatile int replicas;
+
+    /**
+     * @param sinceMillis when it began, in elapsed time
+     * @param ownMillis the offset that this machine's clock had then
+     */
+    private record Check(long sinceMillis, long ownMillis) {}
+
     public ClusterTime(Loop loop) {
         offsetMillis = wallOffsetMillis(loop);
+        check = new Check(Long.MIN_VALUE, offsetMillis);
+    }
+
+    /**
+     * Whether clocks have been compared since a moment in elapsed time, and since this machine's last jumped ahead, as it does
+     * after a sleep. If not, the time may be far behind, and this has them compared.
+     */
+    public boolean isChecked(Loop loop, long sinceMillis) {
+        Check last = check;
+        long ownMillis = wallOffsetMillis(loop);
+        boolean hasJumped = ownMillis - Math.max(last.ownMillis, offsetMillis) > TOLERANCE_MILLIS;
+        if (hasJumped || last.sinceMillis < sinceMillis) {
+            checker.accept(sinceMillis);
+            return false;
+        }
+        return true;
     }
 
     /** Since the epoch. It steps, either way, only when a majority of clocks say so. */
@@ -58,12 +87,32 @@ public final class ClusterTime {
         return loop.wallMillis() - loop.elapsedMillis();
     }
 
-    long offsetMillis() {
+    /** It changes whenever the time steps. */
+    public long offsetMillis() {
         return offsetMillis;
     }
 
     Basis basis() {
         return basis;
+    }
+
+    /** Any loop may call {@code newChecker}, with the moment that a check must not begin before. */
+    void setChecker(LongConsumer newChecker) {
+        checker = newChecker;
+    }
+
+    /** How many replicas a kernel has. */
+    int replicas() {
+        return replicas;
+    }
+
+    void setReplicas(int newReplicas) {
+        replicas = newReplicas;
+    }
+
+    /** Follows any {@link #set} that the check has led to. */
+    void checked(long sinceMillis, long ownMillis) {
+        check = new Check(sinceMillis, ownMillis);
     }
 
     void set(long newOffsetMillis, Basis newBasis) {

@@ -7,6 +7,7 @@ import dev.vatline.kernel.examine.Range;
 import dev.vatline.kernel.store.Space;
 import dev.vatline.node.admin.AdminReply;
 import dev.vatline.node.admin.AdminRequest.Decide;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
 import java.util.function.LongToIntFunction;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +50,24 @@ public record Incidents(
 
     /** Deals with all that there are now, oldest first in each kernel, so one that fails again is not retried twice. */
     public long decideAll(Decide.Action action, String reason) {
-        LongStream.Builder ids = LongStream.builder();
+        // Ids do not give the order of a moved vat's incidents.
+        record Found(int kernel, long timeMillis, long id) {}
+        List<Found> found = new ArrayList<>();
         Map<Long, Integer> moved = new HashMap<>();
         forEach((kernel, incident) -> {
             long id = Incident.parse(incident.id());
             if (action != Decide.Action.RETRY || incident.canRetry()) {
-                ids.add(id);
+                found.add(new Found(kernel, incident.timeMillis(), id));
                 if (kernel != Names.maker(id)) {
                     moved.put(id, kernel);
                 }
             }
         });
-        return decide(action, ids.build().sorted().toArray(), id -> moved.getOrDefault(id, Names.maker(id)), reason);
+        found.sort(Comparator.comparingInt(Found::kernel)
+                .thenComparingLong(Found::timeMillis)
+                .thenComparingLong(Found::id));
+        long[] ids = found.stream().mapToLong(Found::id).toArray();
+        return decide(action, ids, id -> moved.getOrDefault(id, Names.maker(id)), reason);
     }
 
     /**

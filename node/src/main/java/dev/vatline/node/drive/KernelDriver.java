@@ -10,6 +10,7 @@ import dev.vatline.kernel.flow.Gathering;
 import dev.vatline.log.Leadership;
 import dev.vatline.log.store.View;
 import dev.vatline.node.clock.ClusterTime;
+import dev.vatline.node.clock.KernelClock;
 import dev.vatline.node.telemetry.Recorder;
 import dev.vatline.platform.Loop;
 import dev.vatline.wire.session.Principal;
@@ -38,6 +39,7 @@ public final class KernelDriver {
     private static final int STEP_BUDGET = 4096;
 
     private static final long BACKLOG_POLL_NANOS = 10_000_000;
+    private static final long TIME_POLL_NANOS = 2_000_000;
 
     /** The cluster's time can jump, so no sleep is longer. */
     private static final long MAX_SLEEP_MILLIS = 1_000;
@@ -80,7 +82,7 @@ public final class KernelDriver {
     private final Kernel kernel;
     private final Leadership leadership;
     private final Loop loop;
-    private final ClusterTime time;
+    private final KernelClock clock;
     private final Outlet outlet;
     private final Recorder recorder;
     private final LoopPressure pressure;
@@ -99,6 +101,7 @@ public final class KernelDriver {
 
     private boolean isStepQueued;
     private boolean isWaitingForLog;
+    private boolean isWaitingForTime;
     private boolean mustConfirm;
     private boolean isStopped;
     private Loop.@Nullable Timer alarm;
@@ -116,7 +119,7 @@ public final class KernelDriver {
         this.kernel = kernel;
         this.leadership = leadership;
         this.loop = loop;
-        this.time = time;
+        clock = new KernelClock(time, loop);
         this.outlet = outlet;
         this.recorder = recorder;
         pressure = new LoopPressure(loop, leadership, kernel, clients);
@@ -142,12 +145,12 @@ public final class KernelDriver {
     /** How far the kernel's time, which never goes back, is ahead of the cluster's. */
     public long aheadMillis() {
         tell(_ -> {});
-        return Math.max(0, kernel.examine(Query.of()).timeMillis() - time.nowMillis(loop));
+        return Math.max(0, kernel.examine(Query.of()).timeMillis() - clock.nowMillis());
     }
 
     /** Whether no step is due and nothing is waiting to commit. */
     public boolean isIdle() {
-        return !isStepQueued && !isWaitingForLog && !gathering.isCommitting();
+        return !isStepQueued && !isWaitingForLog && !isWaitingForTime && !gathering.isCommitting();
     }
 
     /** Whether clients' packets can be taken. Those of links always are, since no seal means no new grants. */
@@ -274,7 +277,7 @@ public final class KernelDriver {
 
     private void hand(Consumer<Kernel> input) {
         if (!isStopped) {
-            kernel.setTime(time.nowMillis(loop), loop.steadyMillis());
+            clock.tell(kernel);
             input.accept(kernel);
             queueStep();
         }
@@ -310,9 +313,10 @@ public final class KernelDriver {
     }
 
     private void advance() {
-        kernel.setTime(time.nowMillis(loop), loop.steadyMillis());
+        isWaitingForTime = !clock.isChecked();
+        clock.tell(kernel);
         gathering.interrupted(pressure.timer.start(loop.steadyNanos()));
-        boolean hasMoreWork = kernel.work(STEP_BUDGET);
+        boolean hasMoreWork = !isWaitingForTime && kernel.work(STEP_BUDGET);
         pressure.timer.stop(loop.steadyNanos(), hasMoreWork);
         boolean isFull =
                 pressure.portion.isSpent() || pressure.clientPortion.isSpent() || !hasRoom() || kernel.isBatchFull();
@@ -330,6 +334,8 @@ public final class KernelDriver {
         hasMoreWork |= !heldBack.isEmpty() && hasRoom() && resumeClients();
         if (hasMoreWork) {
             queueStep();
+        } else if (isWaitingForTime) {
+            wakeWithin(TIME_POLL_NANOS);
         } else if (!isWaitingForLog) {
             long dueMillis = heldBack.isEmpty() ? kernel.millisUntilDue() : 0;
             if (dueMillis != Long.MAX_VALUE) {

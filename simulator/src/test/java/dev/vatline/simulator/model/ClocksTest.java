@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What wrong clocks can and cannot do to a kernel that has a key, a session and a timer. */
 class ClocksTest {
@@ -178,6 +179,49 @@ class ClocksTest {
         assertThat(notes()).hasSize(2);
     }
 
+    /** The steady clock stands still while a machine sleeps, so it sees its wall clock jump. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void whatIsSetJustAfterAMachineHasSleptLastsItsTime(int nodes) {
+        start(threeNodes().nodesPerRegion(nodes).replicas(nodes));
+        world.nodes().forEach(node -> node.setClockError(TWO_DAYS));
+
+        assertLastsItsTime(TWO_DAYS);
+    }
+
+    /** Both clocks of a suspended virtual machine stand still, so it sees nothing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderThatWasSuspendedComparesClocksBeforeItLeadsAgain(boolean isAnotherDead) {
+        start(threeNodes());
+        world.run(Duration.ofSeconds(11));
+        SimulatedNode suspended = world.leaderOf(0);
+        suspended.pause();
+        world.run(Duration.ofMillis(1500));
+        world.nodes().stream().filter(node -> node != suspended).forEach(node -> node.setClockError(TWO_DAYS));
+        world.run(Duration.ofSeconds(2));
+        if (isAnotherDead) {
+            world.leaderOf(0).crash();
+        }
+        suspended.resume();
+        world.runUntil(() -> suspended.drivers().isEmpty());
+        world.runUntil(() -> suspended.drivers().stream().anyMatch(driver -> driver.id() == 0));
+
+        assertLastsItsTime(TWO_DAYS);
+    }
+
+    @Test
+    @ExpectedToFail("a node that hears no other cannot tell a wrong clock from a long outage")
+    void aSingleReplicaThatStartsAloneByAFastClockFiresNoTimerEarly() {
+        start(threeNodes().replicas(1));
+        outage(Duration.ofMinutes(1));
+        world.node("east-0").setClockError(TWO_DAYS);
+        world.node("east-0").restart();
+        world.run(Duration.ofSeconds(10));
+
+        assertThat(notes()).containsExactly("paid");
+    }
+
     /** The first release left a kernel so after its leader's clock had been ahead. */
     @Test
     void aKernelThatWasLeftAheadIsReportedAndSlowsDownUntilTheClocksCatchUp() {
@@ -229,6 +273,16 @@ class ClocksTest {
         client.await(pay());
         assertThat(notes()).containsExactly("paid");
         assertOnTime();
+    }
+
+    private void assertLastsItsTime(Duration slept) {
+        Instant woke = world.now().plus(slept);
+        Promise<Instant> time = desk.time();
+        desk.remind("tomorrow", Duration.ofDays(1));
+        world.run(Duration.ofSeconds(45));
+
+        assertThat(notes()).noneMatch(note -> note.startsWith("tomorrow"));
+        assertThat(client.await(time)).isAfter(woke.minusSeconds(1));
     }
 
     private void assertOnTime() {

@@ -1,0 +1,106 @@
+package dev.vatline.kernel.store;
+
+import dev.vatline.base.Decoder;
+import dev.vatline.base.Encoder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The stretches of a kernel's time that it went past at a stroke, on the word of a clock. They may never have passed, so
+ * they do not count toward the life of a key or a session.
+ */
+public final class Leaps {
+    private static final byte[] KEY = {Space.HEADER.code(), 'L'};
+    private static final int MOST_LEAPS = 32;
+
+    private record Leap(long fromMillis, long toMillis) {
+        long millisAfter(long sinceMillis) {
+            return Math.max(0, toMillis - Math.max(fromMillis, sinceMillis));
+        }
+
+        void write(Encoder out) {
+            out.number(fromMillis).number(toMillis);
+        }
+
+        static Leap read(Decoder in) {
+            return new Leap(in.number(), in.number());
+        }
+    }
+
+    private final Store store;
+
+    /** In order, and apart from each other. */
+    private final List<Leap> leaps = new ArrayList<>();
+
+    private boolean isSaved = true;
+
+    Leaps(Store store) {
+        this.store = store;
+        byte[] row = store.rows().get(KEY);
+        if (row != null) {
+            leaps.addAll(Decoder.whole(row, in -> in.list(Leap::read)));
+        }
+    }
+
+    /** Notes that the kernel has got to its present time from this one at a stroke. */
+    public void addFrom(long fromMillis) {
+        add(new Leap(fromMillis, store.timeMillis()));
+    }
+
+    /** How much is left of a life that began at {@code sinceMillis}. It is not positive if that is over. */
+    public long remainingMillis(long sinceMillis, long lifeMillis) {
+        long measuredMillis = store.timeMillis() - sinceMillis;
+        for (Leap leap : leaps) {
+            measuredMillis -= leap.millisAfter(sinceMillis);
+        }
+        return lifeMillis - Math.max(0, measuredMillis);
+    }
+
+    /** Comes last before a flush. Like the time itself, leaps are saved only along with other changes. */
+    public void seal() {
+        if (!isSaved && store.hasChanges()) {
+            isSaved = true;
+            store.rowsToChange().put(KEY, new Encoder().list(leaps, Leap::write).finish());
+        }
+    }
+
+    /** The key of the row that {@link #bequeath} makes. */
+    public static byte[] key() {
+        return KEY.clone();
+    }
+
+    /** What the heir to this kernel's keys and sessions needs to know of its time. */
+    public byte[] bequeath() {
+        return new Encoder().number(store.timeMillis()).list(leaps, Leap::write).finish();
+    }
+
+    /** If this kernel's time is ahead of the other's, then to what it inherits the difference is a leap. */
+    public void inherit(byte[] bequest) {
+        Decoder in = new Decoder(bequest);
+        addFrom(in.number());
+        in.list(Leap::read).forEach(this::add);
+        store.noteChange();
+    }
+
+    private void add(Leap added) {
+        if (added.toMillis <= added.fromMillis) {
+            return;
+        }
+        isSaved = false;
+        leaps.add(added);
+        leaps.sort(Comparator.comparingLong(Leap::fromMillis));
+        for (int i = leaps.size() - 1; i > 0; i--) {
+            while (i < leaps.size() && leaps.get(i).fromMillis <= leaps.get(i - 1).toMillis) {
+                Leap earlier = leaps.get(i - 1);
+                leaps.set(i - 1, new Leap(earlier.fromMillis, Math.max(earlier.toMillis, leaps.remove(i).toMillis)));
+            }
+        }
+        if (leaps.size() > MOST_LEAPS) {
+            // To take a leap for a later one can only lengthen a life.
+            Leap oldest = leaps.removeFirst();
+            Leap next = leaps.getFirst();
+            leaps.set(0, new Leap(next.fromMillis - oldest.millisAfter(0), next.toMillis));
+        }
+    }
+}
