@@ -53,7 +53,10 @@ test("a session that disposes of its references can take any number", async (t) 
 test("a value that names its own parts is refused once it would unfold too far", async (t) => {
   const vats = session(t);
   const doubled = (/** @type {number} */ times) =>
-    range(times).reduce((/** @type {unknown} */ value) => vats.promise([value, value]), vats.promise(1));
+    range(times).reduce(
+      (/** @type {import("./cluster.js").Stub} */ value) => vats.promise([value, value]),
+      vats.promise(1),
+    );
   const play = vats.lookup("play-0").fresh();
   assert.equal((await failure(doubled(30))).type, "ValueTooLarge");
   const refused = await failure(play.echo(doubled(30)));

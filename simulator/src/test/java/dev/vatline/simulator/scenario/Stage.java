@@ -135,7 +135,7 @@ final class Stage {
     void end(Actor actor) {
         actors.remove(actor.name());
         if (actor.isClient()) {
-            clients.remove(actor.name()).close();
+            close(clients.remove(actor.name()));
         } else {
             director.await(director.end(actor.name()));
         }
