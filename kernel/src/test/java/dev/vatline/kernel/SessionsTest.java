@@ -117,14 +117,19 @@ class SessionsTest {
     }
 
     @Test
-    void anIdempotencyKeyIsRememberedForItsTime() {
+    void anIdempotencyKeyIsRememberedForItsTimeAfterItsAnswerAndAfterEachRepeat() {
         callOnce();
-        script.rig.clock.runFor(SETTINGS.idempotencyMillis() - 1000);
-        callOnce();
+        for (int repeat = 0; repeat < 3; repeat++) {
+            script.rig.clock.runFor(SETTINGS.idempotencyMillis() - 1000);
+            callOnce();
+        }
         assertThat(script.seen).hasSize(1);
-        script.rig.clock.runFor(1000);
+        script.rig.clock.runFor(SETTINGS.idempotencyMillis());
         callOnce();
         assertThat(script.seen).hasSize(2);
+        script.rig.clock.runFor(SETTINGS.idempotencyMillis());
+        callOnce();
+        assertThat(script.seen).hasSize(3);
     }
 
     @Test

@@ -66,9 +66,10 @@ public final class UnseenResults {
 
     /** Notes that an entry is about to settle, and returns whether it must keep its count. */
     boolean staysUnseen(Entry entry, Outcome outcome) {
+        // What waits in a client's session is an idempotency key, which shows the failure to nobody.
         boolean stays = entry.attention == Attention.OWED
                 && outcome instanceof Outcome.Failure
-                && entry.waiters().isEmpty();
+                && (entry.waiters().isEmpty() || entry.kept > 0);
         entry.attention = stays ? Attention.OWED : Attention.NONE;
         return stays;
     }

@@ -37,14 +37,14 @@ public final class IdempotencyKeys {
     record First(long result, long incarnation, @Nullable Fingerprint fingerprint) {}
 
     private final Store store;
-    private final Settings settings;
+    private final KeyExpiry expiry;
     private final Heap heap;
     private final Continuations continuations;
     private final Protocol protocol;
 
     public IdempotencyKeys(Store store, Settings settings, Heap heap, Continuations continuations, Protocol protocol) {
         this.store = store;
-        this.settings = settings;
+        expiry = new KeyExpiry(store, heap, continuations, protocol.clists, settings.idempotencyMillis());
         this.heap = heap;
         this.continuations = continuations;
         this.protocol = protocol;
@@ -69,16 +69,12 @@ public final class IdempotencyKeys {
         fingerprint.write(out);
         byte[] key = SessionRows.key(SessionRows.ONCE, once.key());
         heap.put(session.id, session.id, key, new Value(out.finish(), with(fingerprint.names(), once.result())));
-        long deadlineMillis = store.timeMillis() + settings.idempotencyMillis();
-        long[] none = Value.EMPTY.references();
-        continuations.keep(
-                session.id,
-                store.fresh(Names.Kind.RECORD),
-                new Continuation(Names.NONE, new Value(key, none), none, deadlineMillis, null, false));
+        expiry.start(session.id, key, once.result());
     }
 
     /** Makes the result of a request whose key has been used, or returns why the request is refused. */
     Outcome.@Nullable Failure repeat(Session session, FromClient.Once once, First first) {
+        expiry.renew(session.id, once.key());
         Fingerprint earlier = first.fingerprint == null ? once.fingerprint() : first.fingerprint;
         if (first.incarnation == session.incarnation
                 && earlier.own() != once.fingerprint().own()) {
@@ -115,11 +111,11 @@ public final class IdempotencyKeys {
         return refusal;
     }
 
-    /** Forgets a key whose time is up, or ends a comparison whose promises have settled. */
+    /** Moves a key toward its expiry, or ends a comparison whose promises have settled. */
     void resume(long session, Continuation step) {
         long[] names = step.message.references();
         if (names.length == 0) {
-            heap.put(session, session, step.message.bytes(), null);
+            expiry.resume(session, step.message.bytes());
             return;
         }
         Fingerprint difference = reduce(session, Decoder.whole(step.message.bytes(), Fingerprint::read));

@@ -12,6 +12,7 @@ import java.util.List;
 public final class SessionRows {
     private static final byte LABEL = 1;
     static final byte ONCE = 2;
+    static final byte REPEATED = 3;
 
     private final Heap heap;
 
