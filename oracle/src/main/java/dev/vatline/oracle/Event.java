@@ -80,6 +80,14 @@ public sealed interface Event {
      */
     record MayBeLost(Set<String> vats, long fromMillis, List<String> causes) implements Event {}
 
+    /**
+     * Between these true times, all lost kernels had been repaired. A call that is then sent to a surviving object may be
+     * stranded, but is never refused as if the object were lost.
+     *
+     * @param refusal a text that the cause of such a refusal contains
+     */
+    record Repaired(long fromMillis, long untilMillis, String refusal) implements Event {}
+
     /** The vat mended a reference that a cut may have broken. */
     record Renewed(Ref ref) implements Event {}
 

@@ -79,6 +79,8 @@ public final class Story {
             case Event.Cancelled(String id) -> "cancels " + id;
             case Event.Ended(String vat) -> "ends " + vat;
             case Event.MayBePaced _ -> "lowers the soft limit";
+            case Event.Repaired span ->
+                "had repaired the losses from " + span.fromMillis() + " to " + span.untilMillis();
             case Event.MayBeLost loss -> "abandoned the kernels of " + loss.vats() + " from " + loss.fromMillis();
             case Event.MayBeCut _ -> "lowers the hard cap";
             case Event.Parked(String id, Ref object) -> "has " + id + " parked at " + object;

@@ -130,6 +130,25 @@ class LossReachTest {
                 .containsExactly(Rule.ORDER);
     }
 
+    @Test
+    void onceTheLossIsRepairedASurvivorIsNeverTakenForLost() {
+        Step repaired = turn("operator", new Event.Repaired(150, 400, "is lost"));
+        Event refused = new Event.Told(P, new Result.Failure(Certainty.NOT_RUN, "it is lost and abandoned"));
+        Event stranded = new Event.Told(P, new Result.Failure(Certainty.NOT_RUN, "it follows something abandoned"));
+        Event call = called("m1", ACCOUNT, P);
+
+        assertThat(broken(GIFT, repaired, at("bob", 200, call), at("bob", 210, refused)))
+                .containsExactly(Rule.RIGHT_RESULT);
+        assertThat(broken(GIFT, repaired, at("bob", 200, call), at("bob", 210, stranded)))
+                .isEmpty();
+        assertThat(broken(GIFT, repaired, at("bob", 140, call), at("bob", 210, refused)))
+                .isEmpty();
+        assertThat(broken(GIFT, repaired, at("bob", 200, call), at("bob", 410, refused)))
+                .isEmpty();
+        assertThat(broken(repaired, at("bob", 200, called("m1", FAR, P)), at("bob", 210, refused)))
+                .isEmpty();
+    }
+
     private static Step abandoned(long millis) {
         return at("bob", millis, new Event.Told(P, new Result.Failure(Certainty.UNKNOWN, "it was abandoned")));
     }

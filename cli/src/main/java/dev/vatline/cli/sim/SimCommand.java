@@ -52,6 +52,11 @@ public final class SimCommand implements Callable<Integer> {
     @Option(names = "--gathered", description = "As --spread, with most vats in one region, where they run ahead.")
     private boolean gathered;
 
+    @Option(
+            names = "--abandon",
+            description = "Abandon a region or two in every run, while vats move and long programs go on.")
+    private boolean abandon;
+
     @Option(names = "--moves", description = "Move vats from kernel to kernel in every run, and not only in some.")
     private boolean moves;
 
@@ -76,8 +81,8 @@ public final class SimCommand implements Callable<Integer> {
         Usage.require(spec, !story || runs == 1, "--story needs --runs 1");
         Usage.require(
                 spec,
-                !(spread || gathered) || nodes == null,
-                "--spread and --gathered choose their own number of nodes");
+                !(spread || gathered || abandon) || nodes == null,
+                "--spread, --gathered and --abandon choose their own number of nodes");
         silenceNodes();
         PrintWriter out = spec.commandLine().getOut();
         Tally tally = Tally.of(seed, runs, threads, each -> RandomRun.of(setting(each)), this::showProgress);
@@ -90,6 +95,7 @@ public final class SimCommand implements Callable<Integer> {
                     "Seed %d fails. To run it again: vatline sim --runs 1 --seed %1$d%s%n%s%n",
                     example.setting().seed(),
                     (gathered ? " --gathered" : spread ? " --spread" : nodes == null ? "" : " --nodes " + nodes)
+                            + (abandon ? " --abandon" : "")
                             + (moves ? " --moves" : ""),
                     shrink ? example.shrunk() : example);
         }
@@ -112,6 +118,9 @@ public final class SimCommand implements Callable<Integer> {
     }
 
     private Setting setting(long ofSeed) {
+        if (abandon) {
+            return Setting.abandoning(ofSeed);
+        }
         Setting setting = gathered
                 ? Setting.gathered(ofSeed)
                 : spread

@@ -84,6 +84,12 @@ public final class Entry {
 
     Attention attention = Attention.NONE;
 
+    /**
+     * Whether a repair has failed the promise for this holder alone, so that its calls may still be delivered. If the entry
+     * went before they were, a new copy could bring the value, and calls on that would overtake them.
+     */
+    boolean isPinned;
+
     private Roster<Waiter> waiters = new Roster<>();
 
     Entry(Handle handle) {
@@ -195,8 +201,11 @@ public final class Entry {
                     .optional(outcome, Outcome::write);
             out.names(via).number(lastDirectCall).flag(mayLoop).number(isUnresolved() ? sinceMillis : 0);
             waiters.write(out, Waiter::write);
-            if (attention != Attention.NONE) {
+            if (attention != Attention.NONE || isPinned) {
                 out.choice(attention);
+            }
+            if (isPinned) {
+                out.flag(true);
             }
         }
     }
@@ -223,6 +232,7 @@ public final class Entry {
             entry.sinceMillis = in.number();
             entry.waiters = Roster.read(in, Waiter::read);
             entry.attention = in.remaining() > 0 ? in.choice(Attention.values()) : Attention.NONE;
+            entry.isPinned = in.remaining() > 0 && in.flag();
         }
         return entry;
     }

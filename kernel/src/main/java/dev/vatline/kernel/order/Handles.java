@@ -119,6 +119,12 @@ public final class Handles {
     /** Has an object's handle follow all that it did, but for the frames that are lost or stranded. */
     void renew(Handle handle) {
         if (!abandonments.isEmpty() && Names.kind(handle.name) == Names.Kind.OBJECT) {
+            // Turning away from a lost way strands a handle, so that must come first.
+            if (exports.isHere(handle.name) && !Names.isHost(handle.name)) {
+                redirect(handle, self);
+            } else {
+                steer(handle);
+            }
             handle.fenceAt(emit(handle, Order.FENCED, new Frame.Renew(handle.name)));
             handle.weight += handle.refill == Position.NONE ? 0 : REFILL_WEIGHT;
             handle.refill = Position.NONE;

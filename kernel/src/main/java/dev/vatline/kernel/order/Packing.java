@@ -87,7 +87,12 @@ public final class Packing {
                 ? clists.use(holder, object)
                 : entry;
         if (direct.cut == null && handles.isStranded(direct.handle)) {
-            strand(direct);
+            if (Names.isSystemVat(holder)) {
+                // A host's calls need no order, and its reference is what a name stands for.
+                handles.renew(direct.handle);
+            } else {
+                strand(direct);
+            }
         }
         return direct.cut;
     }

@@ -144,6 +144,12 @@ final class PathSurvey {
         return unresolved.contains(promise);
     }
 
+    /** Whether some of a holder's calls on a promise have yet to reach an object. */
+    boolean hasCalls(long ticket) {
+        OldPath path = oldPaths.get(ticket);
+        return path != null && (path.hasMovingCalls || path.waitingCalls != null);
+    }
+
     boolean willHavePlace(long promise) {
         return places.containsKey(promise);
     }

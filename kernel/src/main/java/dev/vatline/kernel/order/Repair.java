@@ -23,6 +23,9 @@ public sealed interface Repair {
     /** As {@link Answer}, for an entry whose vat has moved since it watched. */
     record Tell(long vat, long promise, long ticket) implements Repair {}
 
+    /** Lets an entry go that {@link Answer} or {@link Tell} has failed, now that none of its calls is left. */
+    record Unpin(long holder, long promise) implements Repair {}
+
     /** Drops an undone call that its vat has taken along, if the record that would list it or drop it is lost. */
     record DropCall(long vat, long call) implements Repair {}
 

@@ -13,6 +13,7 @@ import dev.vatline.kernel.store.Table;
 import dev.vatline.kernel.stream.Fence;
 import dev.vatline.kernel.turn.Errors;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Abandons kernels, and makes the repairs that a {@link Survey} has found. */
 public final class Repairing {
@@ -60,10 +61,25 @@ public final class Repairing {
     private void apply(Repair repair) {
         switch (repair) {
             case Repair.Weight weight -> weigh(weight);
-            case Repair.Answer(long holder, long ticket) ->
+            case Repair.Answer(long holder, long ticket) -> {
+                Ticket.Owned owner =
+                        holder == Names.NONE ? protocol.transit.ownerOf(ticket) : new Ticket.Owned(holder, ticket);
+                if (owner != null) {
+                    pin(owner.holder(), owner.promise());
+                }
                 tell(Fence.NONE, new Frame.Resolved(holder, ticket, Answer.of(Errors.outcomeLost())));
-            case Repair.Tell(long vat, long promise, long ticket) ->
+            }
+            case Repair.Tell(long vat, long promise, long ticket) -> {
+                pin(vat, promise);
                 tell(Fence.NONE, new MoveFrame.Told(vat, promise, ticket, Answer.of(Errors.outcomeLost())));
+            }
+            case Repair.Unpin(long holder, long promise) -> {
+                Entry entry = entryOfVat(holder, promise);
+                if (entry != null) {
+                    entry.isPinned = false;
+                    protocol.clists.doubt(holder, promise);
+                }
+            }
             case Repair.DropCall(long vat, long call) -> tell(Fence.NONE, new MoveFrame.Undone(vat, call, null));
             case Repair.Disown(long ticket) -> protocol.transit.forget(ticket);
             case Repair.Redirect(long holder, long object, int home) -> {
@@ -99,6 +115,17 @@ public final class Repairing {
             case Repair.Forget(int home, long position) -> protocol.abandonments.forget(home, position);
             case Repair.GiveUp(int kernel) -> giveUpOn(kernel);
         }
+    }
+
+    private void pin(long holder, long promise) {
+        Entry entry = entryOfVat(holder, promise);
+        if (entry != null && entry.isUnresolved()) {
+            entry.isPinned = true;
+        }
+    }
+
+    private @Nullable Entry entryOfVat(long holder, long name) {
+        return !Names.isPromise(holder) && protocol.homes.isHere(holder) ? protocol.clists.edit(holder, name) : null;
     }
 
     private void giveUpOn(int kernel) {

@@ -201,6 +201,8 @@ public final class Retirement {
                     || waitsFor(entry.lastDirectKernel(object), object, entry.lastDirectSequence(), holder, entry)) {
                 return;
             }
+        } else if (mayLinger && entry.isPinned && entry.isShared && entry.calls > 0) {
+            return;
         }
         clists.remove(holder, entry);
     }

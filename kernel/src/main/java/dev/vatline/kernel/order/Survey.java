@@ -55,6 +55,8 @@ public final class Survey extends Tally {
 
     private record Grip(int kernel, long holder, Handle handle, boolean isStranded) {}
 
+    private record Pin(int kernel, long ticket, Repair.Unpin repair) {}
+
     private final Set<Integer> abandoned;
     private final LinkSurvey links = new LinkSurvey();
     private final PathSurvey paths;
@@ -75,6 +77,7 @@ public final class Survey extends Tally {
     private final Map<Key, List<Charge>> charges = new HashMap<>();
 
     private final List<Grip> grips = new ArrayList<>();
+    private final List<Pin> pins = new ArrayList<>();
     private final List<Grip> routes = new ArrayList<>();
 
     /** Copies and forwarders too. A repair cannot change those, but the kernels that they may come to can be told where to send. */
@@ -170,6 +173,7 @@ public final class Survey extends Tally {
         mustWait |= changes.stream().anyMatch(change -> isCutOff(change.minor(), (int) change.major()));
         boolean isLast = !mustWait && repairs.isEmpty();
         counts.forEach(this::credit);
+        pins.stream().filter(pin -> !paths.hasCalls(pin.ticket)).forEach(pin -> add(pin.kernel, pin.repair));
         for (int id : lastBatches.keySet()) {
             links.strandedAt(id).stream()
                     .filter(position -> !followed.contains(position))
@@ -249,6 +253,9 @@ public final class Survey extends Tally {
             return;
         }
         paths.entry(kernel, key.major(), entry);
+        if (entry.isPinned && entry.outcome != null) {
+            pins.add(new Pin(kernel, entry.ticket, new Repair.Unpin(key.major(), handle.name)));
+        }
         boolean isStranded = Errors.stranded().equals(entry.cut);
         boolean mayBeStranded = Names.kind(handle.name) == Names.Kind.OBJECT && handle.followed().length > 0;
         if (entry.isUsable() && (isStranded || mayBeStranded)) {
@@ -453,7 +460,7 @@ public final class Survey extends Tally {
         if (!grip.isStranded && stranded.isEmpty()) {
             return false;
         }
-        if (renews || grip.holder == Names.systemVat(grip.kernel)) {
+        if (renews || Names.isSystemVat(grip.holder)) {
             add(grip.kernel, new Repair.Renew(grip.holder, handle.name));
             return false;
         }

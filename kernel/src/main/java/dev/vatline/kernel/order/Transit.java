@@ -62,6 +62,10 @@ public final class Transit {
         return null;
     }
 
+    Ticket.@Nullable Owned ownerOf(long ticket) {
+        return tickets.peek(ticket, 0) instanceof Ticket.Owned owned ? owned : null;
+    }
+
     void own(long ticket, long holder, long promise) {
         tickets.put(ticket, 0, new Ticket.Owned(holder, promise));
     }

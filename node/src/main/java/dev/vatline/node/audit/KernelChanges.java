@@ -54,8 +54,7 @@ public record KernelChanges(Kernel kernel, String who) {
     /** Only renewals are an operator's choice. The other repairs follow from an abandonment, which has its own entry. */
     public boolean repair(AdminRequest.MakeRepairs order) {
         long renewals = order.batch().repairs().stream()
-                .filter(repair ->
-                        repair instanceof Repair.Renew renew && renew.holder() != Names.systemVat(order.kernel()))
+                .filter(repair -> repair instanceof Repair.Renew renew && !Names.isSystemVat(renew.holder()))
                 .count();
         boolean isRepaired = kernel.repair(order.batch());
         if (isRepaired && renewals > 0) {

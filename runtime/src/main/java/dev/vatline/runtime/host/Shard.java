@@ -53,7 +53,7 @@ record Shard(
     /** Two vats that are each placed beside the other would otherwise wait for ever. */
     private static final Duration NEIGHBOUR_TIMEOUT = Duration.ofMinutes(1);
 
-    private static final Duration REPAIR_POLL = Duration.ofMillis(500);
+    private static final Duration REPAIR_POLL = Duration.ofSeconds(1);
 
     private static final int NOWHERE = -1;
 

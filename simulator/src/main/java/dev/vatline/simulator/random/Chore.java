@@ -25,8 +25,10 @@ public enum Chore {
     SURVEY,
     /** Changes the placement, if the cluster can have either. */
     CONVERT,
-    /** Loses a region for good, and abandons its kernels. A run with this chore has no other, but for {@link #MOVE_VATS}. */
+    /** Loses a region for good, and abandons its kernels. A run with this chore has no other, but for {@link #MOVE_VATS} and {@link #GO_ON}. */
     ABANDON,
+    /** Around each loss, keeps moving, making and ending vats. Adds a node after the repairs, and may then lose another region. */
+    GO_ON,
     /** Moves every vat from kernel to kernel, as often as it can. */
     MOVE_VATS,
     /** Puts most vats in one region and spares it most chance faults, so that its kernels run far ahead on each other. */

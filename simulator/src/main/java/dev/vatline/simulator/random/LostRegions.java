@@ -1,8 +1,11 @@
 package dev.vatline.simulator.random;
 
 import dev.vatline.client.Client;
+import dev.vatline.kernel.order.Repair;
 import dev.vatline.node.admin.AdminReply;
+import dev.vatline.node.admin.AdminRequest;
 import dev.vatline.node.backup.BackupException;
+import dev.vatline.node.charter.Amendment;
 import dev.vatline.oracle.Event;
 import dev.vatline.platform.wire.ClusterMap.Standing;
 import dev.vatline.simulator.SimulatedNode;
@@ -23,6 +26,9 @@ import java.util.TreeSet;
  */
 final class LostRegions {
     private static final List<String> CAUSES = List.of("abandoned", "resolver was let go");
+    private static final String REFUSAL = "was lost, and an operator has abandoned it";
+    private static final Set<Class<? extends Repair>> HARMLESS = Set.of(
+            Repair.Unpin.class, Repair.Forget.class, Repair.Redirect.class, Repair.Strand.class, Repair.Renew.class);
     private static final String SURVIVOR = "east";
     private static final int MOST_ATTEMPTS = 120;
 
@@ -31,16 +37,20 @@ final class LostRegions {
     private final SplittableRandom dice;
     private final SimulatedSalvage tools;
     private final List<String> lost;
+    private final boolean goesOn;
+    private final List<Event> repairedSpans = new ArrayList<>();
     private long firstAskedMillis = Long.MAX_VALUE;
+    private long repairedMillis = Long.MAX_VALUE;
 
     /** The map's only replica is in the first region. Three replicas outlive one region at a time. */
     LostRegions(World world, Setting setting) {
         this.world = world;
         this.setting = setting;
+        goesOn = setting.chores().contains(Chore.GO_ON);
         dice = new SplittableRandom(setting.seed() * 43);
         tools = new SimulatedSalvage(world, SURVIVOR);
         List<String> others = dice.nextBoolean() ? List.of("west", "south") : List.of("south", "west");
-        lost = others.subList(0, setting.replicas() == 1 && dice.nextInt(4) == 0 ? 2 : 1);
+        lost = others.subList(0, setting.replicas() == 1 && dice.nextInt(goesOn ? 2 : 4) == 0 ? 2 : 1);
     }
 
     /** Comes among the faults, and ends them. */
@@ -52,10 +62,22 @@ final class LostRegions {
                 salvage();
                 heal(region);
             }
+            if (goesOn && dice.nextInt(4) > 0) {
+                finishRepairs();
+                goOn(region);
+            }
         }
-        for (int attempt = 0; !salvage(); attempt++) {
-            pause(attempt, "the abandoned kernels were never repaired");
+        finishRepairs();
+        if (goesOn) {
+            // A region that heard only of the first loss would wait for its repairs for ever.
+            world.heal();
         }
+    }
+
+    /** The times in which no kernel awaited repairs. */
+    List<Event> repairedSpans() {
+        endRepairedSpan(Long.MAX_VALUE);
+        return repairedSpans;
     }
 
     /** What the oracle must know, given every kernel that each vat has been on or was sent to. */
@@ -67,6 +89,23 @@ final class LostRegions {
             }
         });
         return new Event.MayBeLost(vats, firstAskedMillis, CAUSES);
+    }
+
+    /**
+     * Comes at rest. An entry whose calls still waited at the last survey stays until the next one. That must find
+     * nothing which anybody waits for.
+     */
+    void tidy() {
+        List<Repair> repairs = tools.start().survey(false).repairs().values().stream()
+                .flatMap(List::stream)
+                .toList();
+        if (repairs.stream().anyMatch(repair -> !HARMLESS.contains(repair.getClass()))) {
+            throw world.failure("the last repair left " + repairs);
+        }
+        if (repairs.stream().anyMatch(Repair.Unpin.class::isInstance)) {
+            tools.start().run(false);
+            world.settle();
+        }
     }
 
     /** Comes at rest. Every surviving vat must have its name, and after a renewal nothing may be left of the loss. */
@@ -82,6 +121,52 @@ final class LostRegions {
         for (String vat : survivors) {
             var _ = client.await(client.lookup(vat, Performer.class));
         }
+        if (goesOn) {
+            world.kernelIds().forEach(kernel -> visit(kernel, survivors));
+        }
+    }
+
+    /** Each kernel has its own idea of where a vat is. */
+    private void visit(int kernel, Set<String> survivors) {
+        try (Client visitor = world.clientProcess("visitor-" + kernel, SURVIVOR, options -> options.onKernel(kernel))
+                .client()) {
+            for (String vat : survivors) {
+                visitor.await(
+                        visitor.await(visitor.lookup(vat, Performer.class)).knock());
+            }
+        }
+    }
+
+    private void finishRepairs() {
+        for (int attempt = 0; !salvage(); attempt++) {
+            pause(attempt, "the abandoned kernels were never repaired");
+        }
+    }
+
+    private void goOn(String lostRegion) {
+        if (dice.nextBoolean()) {
+            String name = "after-" + lostRegion;
+            world.startNode(name, SURVIVOR);
+            Amendment add = new Amendment.Add(name, SURVIVOR, Host.addressOf(name));
+            for (int attempt = 0;
+                    !(world.await(world.operator(SURVIVOR).ask(new AdminRequest.Amend(add)))
+                            instanceof AdminReply.Done);
+                    attempt++) {
+                pause(attempt, name + " was never added");
+            }
+        }
+        if (dice.nextBoolean()) {
+            world.injectFaults(setting.faults(), Duration.ofMillis(dice.nextInt(300, 4000)));
+        }
+        world.run(Duration.ofMillis(dice.nextInt(1000, 8000)));
+        heal(lostRegion);
+    }
+
+    private void endRepairedSpan(long untilMillis) {
+        if (repairedMillis < untilMillis) {
+            repairedSpans.add(new Event.Repaired(repairedMillis, untilMillis, REFUSAL));
+        }
+        repairedMillis = Long.MAX_VALUE;
     }
 
     /** Its paths fail one after another, so that others hear of frames that never arrive. */
@@ -98,13 +183,15 @@ final class LostRegions {
                     .filter(host -> host.region().equals(neighbour))
                     .toList();
             outside.removeAll(some);
-            for (Host from : hostsIn(region)) {
-                some.forEach(to -> world.network().freeze(from, to));
+            boolean isInward = goesOn && dice.nextBoolean();
+            for (Host doomed : hostsIn(region)) {
+                some.forEach(other -> world.network().freeze(isInward ? other : doomed, isInward ? doomed : other));
             }
             world.run(Duration.ofMillis(dice.nextInt(100, dice.nextBoolean() ? 400 : 2000)));
         }
         world.heal();
         world.isolate(region);
+        endRepairedSpan(world.now().toEpochMilli());
         firstAskedMillis = Math.min(firstAskedMillis, world.now().toEpochMilli());
         for (int attempt = 0; !(tools.abandon(region) instanceof AdminReply.Done); attempt++) {
             pause(attempt, "the kernels of " + region + " were never abandoned");
@@ -140,6 +227,7 @@ final class LostRegions {
     private boolean salvage() {
         try {
             tools.start().run(false);
+            repairedMillis = Math.min(repairedMillis, world.now().toEpochMilli());
             return true;
         } catch (BackupException failed) {
             world.trace().note(String.valueOf(failed.getMessage()));

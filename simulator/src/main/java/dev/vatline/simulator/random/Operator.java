@@ -61,6 +61,7 @@ final class Operator {
     private final List<CompletableFuture<?>> unfinished = new ArrayList<>();
     private @Nullable SimulatedNode returning;
     private @Nullable VatMover mover;
+    private @Nullable Landlord landlord;
     private @Nullable RetiringOperator retiring;
 
     Operator(World world, Setting setting) {
@@ -73,7 +74,16 @@ final class Operator {
     void prepare() {
         if (has(Chore.MOVE_VATS)) {
             mover = new VatMover(
-                    world, world.clientProcess("mover", "east", this::configure).client(), setting.seed());
+                    world,
+                    world.clientProcess("mover", "east", this::configure).client(),
+                    setting.seed(),
+                    has(Chore.GO_ON));
+        }
+        if (has(Chore.GO_ON)) {
+            landlord = new Landlord(
+                    world,
+                    world.clientProcess("landlord", "east", this::configure).client(),
+                    setting.seed());
         }
         if (has(Chore.REVOKE)) {
             world.await(amend(new Amendment.Issue(new Token(TOKEN, Tokens.digest(SECRET), Grant.everything(TOKEN)))));
@@ -93,6 +103,9 @@ final class Operator {
     void start() {
         if (mover != null) {
             mover.start(setting.vats());
+        }
+        if (landlord != null) {
+            landlord.start();
         }
         if (has(Chore.MOVE_VATS) && setting.seed() % 2 == 1) {
             retiring = new RetiringOperator(world, admin(), setting.seed());
@@ -128,6 +141,9 @@ final class Operator {
      * has it, and every kernel that it was asked to move to.
      */
     void finishMoves(Map<String, Integer> homes, Map<String, Set<Integer>> kernelsByVat) {
+        if (landlord != null) {
+            landlord.stop();
+        }
         if (mover == null) {
             return;
         }
@@ -169,6 +185,9 @@ final class Operator {
         }
         unfinished.forEach(world::await);
         awaitHealth();
+        if (landlord != null) {
+            landlord.check();
+        }
         if (has(Chore.REVOKE)) {
             world.await(connect("latecomer").ended());
             for (SimulatedNode node : world.nodes()) {

@@ -283,6 +283,11 @@ final class Outsider extends ApiVoice {
         }
 
         @Override
+        public Promise<Void> knock() {
+            return Promise.done();
+        }
+
+        @Override
         public void greet(List<Performer> others) {
             others.forEach(other -> other.meet(new Parcel("", List.of())));
         }

@@ -25,6 +25,9 @@ interface Performer extends Remote {
     /** Only reads the references, so that the history can match their names to those that their sender used. */
     void meet(Parcel references);
 
+    /** Does nothing, and leaves nothing in the history. */
+    Promise<Void> knock();
+
     /** Sends each of the others an empty message, which opens the connections to them. */
     void greet(List<Performer> others);
 }

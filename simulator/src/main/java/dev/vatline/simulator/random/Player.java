@@ -56,6 +56,11 @@ final class Player extends Durable<Cues> implements Performer, Cues {
     }
 
     @Override
+    public Promise<Void> knock() {
+        return Promise.done();
+    }
+
+    @Override
     public void greet(List<Performer> others) {
         others.forEach(other -> other.meet(new Parcel("", List.of())));
     }

@@ -152,6 +152,7 @@ public final class RandomRun {
         homes.forEach((vat, kernel) -> kernelsByVat.put(vat, new HashSet<>(kernel < 0 ? Set.of() : Set.of(kernel))));
         operator.finishMoves(homes, kernelsByVat);
         recorder.add(new Step("operator", 0, loss.describe(kernelsByVat)));
+        loss.repairedSpans().forEach(span -> recorder.add(new Step("operator", 0, span)));
         homes.forEach((vat, kernel) -> {
             if (kernel >= 0 && world.map().isAbandoned(kernel)) {
                 recorder.add(new Step("operator", 0, new Event.Ended(vat)));
@@ -215,6 +216,9 @@ public final class RandomRun {
                         .closeAll(clients.stream().map(Outsider::latestClient).toList());
                 // Closing lists the failures that the clients never looked at.
                 comeToRest(world, List.of());
+            }
+            if (loss != null) {
+                loss.tidy();
             }
             world.assertTablesEmpty();
             if (loss != null) {

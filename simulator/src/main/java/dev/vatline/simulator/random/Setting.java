@@ -88,7 +88,7 @@ public record Setting(
                     dice.nextBoolean() ? temperament.withPace(temperament.ticks(), SLOW_PACE_MILLIS) : temperament,
                     false);
         }
-        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(Chore.ABANDON, Chore.GATHER));
+        Set<Chore> chores = EnumSet.complementOf(EnumSet.of(Chore.ABANDON, Chore.GO_ON, Chore.GATHER));
         boolean isOperated = dice.nextInt(OPERATED_EVERY) == 0;
         chores.removeIf(_ -> !isOperated || dice.nextBoolean());
         if (clients > 0) {
@@ -123,6 +123,23 @@ public record Setting(
         chores.remove(Chore.CONVERT);
         Temperament longer = usual.temperament.withPace(dice.nextInt(10, 25), dice.nextInt(20, 150));
         return new Setting(seed, 3, 3, 3, dice.nextInt(4, 7), usual.clients, usual.faults, chores, longer, false);
+    }
+
+    /** The seed's faults and habits, in a run that abandons and {@linkplain Chore#GO_ON goes on}, with programs that last. */
+    public static Setting abandoning(long seed) {
+        Setting usual = of(seed, OptionalInt.of(6));
+        SplittableRandom dice = new SplittableRandom(seed * 61);
+        return new Setting(
+                seed,
+                3,
+                dice.nextInt(1, 3),
+                1,
+                dice.nextInt(4, 8),
+                usual.clients,
+                usual.faults,
+                EnumSet.of(Chore.ABANDON, Chore.GO_ON, Chore.MOVE_VATS),
+                usual.temperament.withPace(dice.nextInt(10, 25), dice.nextInt(600, 1800)),
+                false);
     }
 
     /** This run, with its vats moving all the time. */

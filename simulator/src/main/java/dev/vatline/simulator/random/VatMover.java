@@ -2,6 +2,7 @@ package dev.vatline.simulator.random;
 
 import dev.vatline.api.Failure;
 import dev.vatline.client.Client;
+import dev.vatline.platform.wire.ClusterMap;
 import dev.vatline.simulator.World;
 import dev.vatline.values.directory.Move;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /** Moves every vat of a run to a random kernel, again and again and all at once, until it is told to finish. */
 final class VatMover {
     private static final int LONGEST_REST_MILLIS = 300;
+    private static final int LONGEST_PERSISTENT_REST_MILLIS = 1500;
 
     /** The vat was ended, a kernel was away for a minute, the mover's own session passed a low cap, or a region was lost. */
     private static final Set<String> EXCUSES =
@@ -26,11 +28,14 @@ final class VatMover {
     private final Client client;
     private final SplittableRandom dice;
     private final int kernels;
+    private final boolean persists;
     private final List<CompletableFuture<Void>> unfinished = new ArrayList<>();
     private final Map<String, Set<Integer>> destinations = new HashMap<>();
     private boolean isFinishing;
 
-    VatMover(World world, Client client, long seed) {
+    /** @param persists whether it goes on after a failure, and follows the map as kernels come and go */
+    VatMover(World world, Client client, long seed, boolean persists) {
+        this.persists = persists;
         this.world = world;
         this.client = client;
         dice = new SplittableRandom(seed * 47);
@@ -56,27 +61,45 @@ final class VatMover {
         client.close();
     }
 
+    /** One vat in three is sent only to the east, which is never lost, so that the oracle excuses less of what it does. */
+    private int anyKernelFor(String vat) {
+        List<Integer> choices = world.map().liveKernels().stream()
+                .filter(seat -> vat.hashCode() % 3 != 0 || seat.region().equals("east"))
+                .map(ClusterMap.Seat::kernel)
+                .toList();
+        return choices.get(dice.nextInt(choices.size()));
+    }
+
     private void moveSoon(String vat, CompletableFuture<Void> done) {
-        world.after(Duration.ofMillis(dice.nextInt(LONGEST_REST_MILLIS)), () -> {
-            if (isFinishing || client.ended().isDone()) {
-                done.complete(null);
-                return;
-            }
-            int kernel = dice.nextInt(kernels);
-            destinations.computeIfAbsent(vat, _ -> new HashSet<>()).add(kernel);
-            var _ = client.future(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)))
-                    .whenComplete((entry, error) -> {
-                        if (error == null
-                                && (entry.kernel() == kernel
-                                        || world.map().retirees().containsKey(kernel)
-                                        || world.map().isAbandoned(kernel))) {
-                            moveSoon(vat, done);
-                        } else if (error instanceof Failure failure && EXCUSES.contains(failure.type())) {
-                            done.complete(null);
-                        } else {
-                            done.completeExceptionally(new AssertionError("a move gave " + entry, error));
-                        }
-                    });
-        });
+        world.after(
+                Duration.ofMillis(dice.nextInt(persists ? LONGEST_PERSISTENT_REST_MILLIS : LONGEST_REST_MILLIS)),
+                () -> {
+                    if (isFinishing || client.ended().isDone()) {
+                        done.complete(null);
+                        return;
+                    }
+                    int kernel = persists ? anyKernelFor(vat) : dice.nextInt(kernels);
+                    destinations.computeIfAbsent(vat, _ -> new HashSet<>()).add(kernel);
+                    var _ = client.future(client.frontDesk().move(Move.to(vat, kernel, Move.Authority.FORCED)))
+                            .whenComplete((entry, error) -> {
+                                world.trace()
+                                        .note("moving " + vat + " to kernel " + kernel + " gives "
+                                                + (error == null ? entry : error));
+                                if (error == null
+                                        && (entry.kernel() == kernel
+                                                || world.map().retirees().containsKey(kernel)
+                                                || world.map().isAbandoned(kernel))) {
+                                    moveSoon(vat, done);
+                                } else if (error instanceof Failure failure && EXCUSES.contains(failure.type())) {
+                                    if (persists) {
+                                        moveSoon(vat, done);
+                                    } else {
+                                        done.complete(null);
+                                    }
+                                } else {
+                                    done.completeExceptionally(new AssertionError("a move gave " + entry, error));
+                                }
+                            });
+                });
     }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Random programs on whole clusters, under every fault. */
 class RandomRunsTest {
     private static final int SEEDS = 300;
+    private static final int LOSING_SEEDS = 20;
 
     /** Runs a seed inside a copy of the project. */
     public static final class Symptom implements LongFunction<String> {
@@ -33,6 +34,18 @@ class RandomRunsTest {
         assertThat(tally.deliveries()).isGreaterThan(50L * SEEDS);
         assertThat(tally.faults()).isGreaterThan(5L * SEEDS);
         assertThat(tally.restores()).isPositive();
+    }
+
+    @Test
+    void everyPromiseHoldsThroughLossesAmongMoves() {
+        Tally tally = Tally.of(
+                1,
+                LOSING_SEEDS,
+                Runtime.getRuntime().availableProcessors(),
+                seed -> RandomRun.of(Setting.abandoning(seed)),
+                _ -> {});
+        assertThat(tally.examples()).isEmpty();
+        assertThat(tally.deliveries()).isGreaterThan(100L * LOSING_SEEDS);
     }
 
     @Test
